@@ -53,12 +53,29 @@ func IsQuorum(c *pb.Config, peers []Peer) bool {
 	return HasMajority(c, func(m *pb.Member) bool { return IsAmong(m, peers) })
 }
 
-// Reachable reports whether a majority seems to be up, without some members. A disk that is being replaced is not, though its node is.
+// Reachable reports whether a majority seems to be up, without some members.
 func Reachable(c *pb.Config, env Env, without ...Peer) bool {
-	return HasMajority(c, func(m *pb.Member) bool {
-		replaced := slices.ContainsFunc(Target(c), func(next *pb.Member) bool { return next.Node == m.Node && next.Disk != m.Disk })
-		return !replaced && env.UpFor(m.Node) > 0 && !IsAmong(m, without)
-	})
+	return HasMajority(c, func(m *pb.Member) bool { return IsUp(c, env, m) && !IsAmong(m, without) })
+}
+
+// IsUp reports whether a member seems to be up. A disk that its node has replaced is not, though the node is.
+func IsUp(c *pb.Config, env Env, m *pb.Member) bool {
+	return !IsReplaced(c, m) && env.UpFor(m.Node) > 0 && isOnDisk(m, env.Disk(m.Node))
+}
+
+// IsReplaced reports whether a move gives a member's place to another disk of the same node.
+func IsReplaced(c *pb.Config, m *pb.Member) bool {
+	return slices.ContainsFunc(Target(c), func(next *pb.Member) bool { return next.Node == m.Node && next.Disk != m.Disk })
+}
+
+// isOnDisk reports whether a member's node is on that member's disk, given the one from which it was last heard.
+func isOnDisk(m *pb.Member, heard uint64) bool { return heard == 0 || heard == m.Disk }
+
+// IsStranger reports whether one of a group's nodes is on a disk that is no member of it, old or new. A node that has
+// lost its disk is a stranger to each of its groups until that group's turn to be refilled. Its answers count for nothing there.
+func IsStranger(c *pb.Config, env Env, node string) bool {
+	disk := env.Disk(node)
+	return disk != 0 && !HasMember(c, Peer{node, disk})
 }
 
 // Voters returns the members that count toward a majority: in a joint configuration, the old and the new.

@@ -28,6 +28,8 @@ type Env interface {
 	UpFor(node string) time.Duration
 	// Health returns how well node has been answering this process. It is a guess too.
 	Health(node string) Health
+	// Disk returns the id of the disk from which node was last heard, or zero. It is a guess too: the node may have restarted since.
+	Disk(node string) uint64
 	// Ping has node show that it is there, so that its silence is soon seen in Health and UpFor.
 	Ping(node string)
 	// Backlog returns how long work waits for a thread on node, as far as this process has heard.

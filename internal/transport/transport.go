@@ -119,6 +119,9 @@ func (t *Transport) DiskOf(node string) (id uint64, syncDelay time.Duration) {
 	return t.HeardOf(node).GetDisk(), t.monitor.SyncDelay(node)
 }
 
+// Disk returns the id of the disk from which node was last heard, or zero.
+func (t *Transport) Disk(node string) uint64 { return t.HeardOf(node).GetDisk() }
+
 // HeardOf returns the watermark that node last sent, or nil.
 func (t *Transport) HeardOf(node string) *pb.Watermark { return t.peer(node).watermark.Load() }
 

@@ -72,7 +72,11 @@ func (e *proposal) record() {
 	}
 	timeout := timeoutOf(e.packed.Entry)
 	e.poll = poll{repo: r.name, question: e.question, heard: e.heard, expired: e.expired, deadline: e.sentAt.Add(timeout)}
-	r.term.open(&e.poll)
+	if e.origin == unvoted {
+		r.term.openTo(&e.poll, r.term.unvotedTo()...)
+	} else {
+		r.term.open(&e.poll)
+	}
 }
 
 // timeoutOf is how long the replicas may take to write an entry's objects.
@@ -162,6 +166,8 @@ func (e *proposal) commit() {
 func (r *repo) publish() {
 	m := r.term.message(r.name, &pb.Message_Publish{Publish: &pb.Publish{Position: r.state.Position, Id: r.state.Id}})
 	for _, node := range r.term.nodes {
-		r.env.Send(node, m)
+		if !r.term.isStranger(node) {
+			r.env.Send(node, m)
+		}
 	}
 }

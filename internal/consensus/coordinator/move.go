@@ -64,7 +64,7 @@ type move struct {
 	// slowAttempts counts those that copied everything, but took long enough for more to have arrived.
 	slowAttempts int
 	doneAt       time.Time
-	// singly is set once a SecureAll has failed. A member may not know that message, or each may be unable to hold another repository.
+	// singly is set once a SecureAll has failed. Each member may be unable to hold another of its repositories, while every one has a majority.
 	singly bool
 	// ripen ends the attempt's time among the fresh ones, if that has not ended yet.
 	ripen func()
@@ -301,13 +301,4 @@ func (c *copying) gather(p *poll, ended func(secured bool)) {
 		return p.isDurableOn(protocol.Target(c.term.config)) &&
 			!slices.ContainsFunc(protocol.Needed(c.term.config), func(m *pb.Member) bool { return !p.hasAckOf(m) })
 	}, func() { end(true) })
-	acknowledged := p.heard
-	p.heard = func(from protocol.Peer, m *pb.Message) bool {
-		if m.GetRefusal().GetWhy() != pb.Why_UNSUPPORTED {
-			return acknowledged(from, m)
-		}
-		p.close()
-		end(false)
-		return true
-	}
 }

@@ -21,6 +21,9 @@ import (
 // The own replica records the entry only after another has. So whatever is
 // recorded anywhere has a majority's votes and a majority's word behind it, as
 // after two rounds, and recovery needs to know nothing of this file.
+//
+// A move changes only who may complete the majority. A learner may not, nor may a member that is on one side
+// of a joint configuration. They are sent the entry once it has been confirmed.
 
 // minWait is the least time that a replica is given before others are asked in its place.
 const minWait = 2 * time.Millisecond
@@ -46,8 +49,37 @@ func (p *pace) forThird() time.Duration { return min(max(minWait, p.round/4), fi
 
 // mayTakeOneRound reports whether the own replica's vote is enough to propose a push.
 func (r *repo) mayTakeOneRound(p *push) bool {
-	return p.seenAt != nil && len(r.term.config.Members) == 3 && !protocol.IsMoving(r.term.config) &&
+	return p.seenAt != nil && r.term.allowsOneRound() &&
 		r.proposal == nil && len(r.accepted) == 0 && !p.isWide() // Other pushes would wait while the replicas ran it.
+}
+
+// allowsOneRound reports whether every majority that is up has a member that may confirm an entry. So it is while a disk is refilled.
+// While a, b and c switch to a, b and d, only b could confirm a's entry. A push must not wait for b when c and d would do.
+func (t *term) allowsOneRound() bool {
+	c := t.config
+	cannotConfirm := func(m *pb.Member) bool { return protocol.IsUp(c, t.env, m) && !t.mayConfirm(m) }
+	return len(c.Members) == 3 && (!protocol.IsJoint(c) || !protocol.HasMajority(c, cannotConfirm))
+}
+
+// mayConfirm reports whether another member and the own replica are a majority. Messages go to nodes,
+// so a member whose node has a second disk in the group may not confirm: that disk could get the entry.
+func (t *term) mayConfirm(other *pb.Member) bool {
+	pair := []protocol.Peer{{Node: t.coordinator.Self, Disk: t.coordinator.Disk}, {Node: other.Node, Disk: other.Disk}}
+	return other.Node != t.coordinator.Self && !protocol.IsReplaced(t.config, other) && protocol.IsQuorum(t.config, pair)
+}
+
+// unvotedTo returns the nodes that are sent an unvoted entry: this one, and those that may confirm it. The caller must not change the result.
+func (t *term) unvotedTo() []string {
+	if !protocol.IsMoving(t.config) {
+		return t.nodes
+	}
+	nodes := []string{t.coordinator.Self}
+	for _, m := range t.config.Members {
+		if t.mayConfirm(m) {
+			nodes = append(nodes, m.Node)
+		}
+	}
+	return nodes
 }
 
 // isQuiet reports whether nothing contends with p, so that the others need not be asked for votes of their own.
@@ -144,17 +176,26 @@ func (b *ballot) ownVoteCameFirst(vote *pb.Vote) bool {
 // confirmed follows the first acknowledgement of an unvoted entry, which now has
 // a majority's votes. If the third replica answers soon, the own one need not write it.
 func (e *proposal) confirmed(by string) {
-	c := e.repo.coordinator
+	t, c := e.repo.term, e.repo.coordinator
 	e.origin, e.unsettled = voted, false
 	oneRound.Inc()
-	third := without(without(slices.Clone(e.repo.term.nodes), c.Self), by)[0]
+	third, asked := "", t.unvotedTo()
+	for _, node := range t.nodes {
+		if !slices.Contains(asked, node) {
+			e.poll.ask(node)
+		} else if node != c.Self && node != by && !t.isStranger(node) {
+			third = node
+		}
+	}
 	askAll := func() {
-		c.pace.late[third] = true
+		if third != "" {
+			c.pace.late[third] = true
+		}
 		for _, node := range append(e.disagreeing, c.Self) {
 			e.poll.ask(node)
 		}
 	}
-	if c.pace.late[third] || c.Env.UpFor(third) == 0 || len(e.disagreeing) > 0 {
+	if third == "" || c.pace.late[third] || c.Env.UpFor(third) == 0 || len(e.disagreeing) > 0 {
 		e.poll.hedge = nil
 		askAll()
 	} else {
@@ -171,10 +212,10 @@ func (e *proposal) disagreed(node string) {
 		t.end(pb.Why_NOT_COORDINATOR)
 	}
 	e.disagreeing = append(e.disagreeing, node)
-	mayConfirm := func(node string) bool {
-		return node != t.coordinator.Self && !slices.Contains(e.disagreeing, node) && t.env.UpFor(node) > 0
+	isAwaited := func(m *pb.Member) bool {
+		return t.mayConfirm(m) && !slices.Contains(e.disagreeing, m.Node) && protocol.IsUp(t.config, t.env, m)
 	}
-	if slices.ContainsFunc(t.nodes, mayConfirm) {
+	if slices.ContainsFunc(t.config.Members, isAwaited) {
 		e.poll.hedgeAfter(firstResend, giveUp)
 	} else {
 		giveUp()

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"fmt"
 	"log/slog"
 	"slices"
 	"testing"
@@ -12,7 +11,6 @@ import (
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 	"quorate/internal/tools/aftertimer"
-	"quorate/internal/tools/knownissue"
 )
 
 // scriptedEnv keeps what is sent, and fires no timer.
@@ -20,17 +18,23 @@ type scriptedEnv struct {
 	protocol.Env
 	now  time.Time
 	sent []*pb.Message
+	// sentTo has the receiver of each message, and disks the one from which each node was last heard.
+	sentTo []string
+	disks  map[string]uint64
 }
 
 func (e *scriptedEnv) Now() time.Time                    { return e.now }
 func (e *scriptedEnv) Random() uint64                    { return 1 }
 func (e *scriptedEnv) After(time.Duration, func())       {}
 func (e *scriptedEnv) NewTimer(fn func()) protocol.Timer { return aftertimer.New(e.After, fn) }
-func (e *scriptedEnv) Send(_ string, m *pb.Message)      { e.sent = append(e.sent, m) }
-func (e *scriptedEnv) UpFor(string) time.Duration        { return time.Hour }
-func (e *scriptedEnv) RoundTrip() time.Duration          { return time.Millisecond }
-func (*scriptedEnv) Backlog(string) time.Duration        { return 0 }
-func (e *scriptedEnv) last() *pb.Message                 { return e.sent[len(e.sent)-1] }
+func (e *scriptedEnv) Send(to string, m *pb.Message) {
+	e.sent, e.sentTo = append(e.sent, m), append(e.sentTo, to)
+}
+func (e *scriptedEnv) UpFor(string) time.Duration { return time.Hour }
+func (e *scriptedEnv) Disk(node string) uint64    { return e.disks[node] }
+func (e *scriptedEnv) RoundTrip() time.Duration   { return time.Millisecond }
+func (*scriptedEnv) Backlog(string) time.Duration { return 0 }
+func (e *scriptedEnv) last() *pb.Message          { return e.sent[len(e.sent)-1] }
 
 func TestAChainThatStartsAgainOutlivesItsFirstLanding(t *testing.T) {
 	env := &scriptedEnv{now: time.Unix(1, 0)}
@@ -66,19 +70,56 @@ func TestAChainThatStartsAgainOutlivesItsFirstLanding(t *testing.T) {
 	}), "the second landing holds the branch's turn, and is never run")
 }
 
-// A refill makes every group of the node joint at once, so what a push costs there is what all pushes cost meanwhile.
-func TestAQuietPushCostsNoMoreWhileAMemberIsRefilled(t *testing.T) {
-	votesAsked := func(next []*pb.Member) int {
-		b := newBenchIn(&pb.Config{Version: 1, Members: members("a", "b", "c"), Next: next})
-		submit := &pb.Message_Submit{Submit: &pb.Submit{Push: pushTo("quiet", "main"), TimeoutMs: 4000, SeenAt: new(uint64(0))}}
-		b.term.coordinator.Receive(protocol.Peer{Node: "gateway"}, &pb.Message{Repo: "demo", Epoch: b.term.epoch, Body: submit})
-		return len(slices.DeleteFunc(b.sent, func(m *pb.Message) bool { return !isRun(m) }))
-	}
-	require.Equal(t, 1, votesAsked(nil), "in one round only the coordinator's own replica votes before the entry is sent")
+// offerQuietPush has the own replica accept a push that may take one round, in a group of a, b and c that changes as given.
+func offerQuietPush(change *pb.Config, down string, disks map[string]uint64) bench {
+	change.Version, change.Members = 1, members("a", "b", "c")
+	b := newBenchIn(change)
+	b.down, b.disks = down, disks
+	submit := &pb.Message_Submit{Submit: &pb.Submit{Push: pushTo("quiet", "main"), TimeoutMs: 4000, SeenAt: new(uint64(0))}}
+	b.term.coordinator.Receive(protocol.Peer{Node: "gateway"}, &pb.Message{Repo: "demo", Epoch: b.term.epoch, Body: submit})
+	accepted := &pb.Voted{Outcome: &pb.Outcome{Verdict: pb.Verdict_ACCEPTED}}
+	b.answer(b.latest(isRun), &pb.Message_Vote{Vote: &pb.Vote{Votes: []*pb.Voted{accepted}}}, "a")
+	return b
+}
 
-	var costlier error
-	if asked := votesAsked(append(members("a", "b"), &pb.Member{Node: "c", Disk: 2})); asked != 1 {
-		costlier = fmt.Errorf("the push takes two rounds, and the first asks %d replicas", asked)
+func (b bench) receiversOf(wanted func(*pb.Message) bool) (nodes []string) {
+	for i, m := range b.sent {
+		if wanted(m) {
+			nodes = append(nodes, b.sentTo[i])
+		}
 	}
-	knownissue.Expect(t, "refill-refuses-what-two-nodes-serve", "the first asks 3 replicas", costlier)
+	return nodes
+}
+
+func TestAQuietPushCostsNoMoreWhileAMemberIsRefilledOrMoved(t *testing.T) {
+	refilled := append(members("a", "b"), &pb.Member{Node: "c", Disk: 2})
+	for _, tc := range []struct {
+		name   string
+		change *pb.Config
+		down   string
+		disks  map[string]uint64
+		// unvoted is sent the entry at first, and voted once b has confirmed it.
+		unvoted, voted []string
+	}{
+		{"at rest", &pb.Config{}, "", nil, []string{"a", "b", "c"}, nil},
+		{"before the refill", &pb.Config{}, "", map[string]uint64{"c": 2}, []string{"a", "b"}, []string{"a"}},
+		{"during the refill", &pb.Config{Next: refilled}, "", map[string]uint64{"c": 2}, []string{"a", "b"}, []string{"c", "a"}},
+		{"beside a learner", &pb.Config{Planned: members("a", "b", "d")}, "", nil, []string{"a", "b", "c"}, []string{"d"}},
+		{"as a dead member is replaced", &pb.Config{Next: members("a", "b", "d")}, "c", nil, []string{"a", "b"}, []string{"c", "d", "a"}},
+	} {
+		t.Run(tc.name, func(t *testing.T) {
+			b := offerQuietPush(tc.change, tc.down, tc.disks)
+			require.Equal(t, []string{"a"}, b.receiversOf(isRun), "only the own replica votes before the entry is sent")
+			b.answer(b.latest(isRecord), protocol.Yes, "b")
+			require.Equal(t, tc.unvoted, b.receiversOf(func(m *pb.Message) bool { return m.GetRecord().GetUnvoted() }))
+			require.Equal(t, tc.voted, b.receiversOf(func(m *pb.Message) bool { return isRecord(m) && !m.GetRecord().Unvoted }))
+		})
+	}
+}
+
+// Only b could confirm the entry, and c and d are a majority of both sides without it.
+func TestAPushTakesTwoRoundsRatherThanDependOnOneMemberInASwitch(t *testing.T) {
+	b := offerQuietPush(&pb.Config{Next: members("a", "b", "d")}, "", nil)
+	require.Equal(t, []string{"a", "b", "c", "d"}, b.receiversOf(isRun))
+	require.Empty(t, b.receiversOf(isRecord))
 }

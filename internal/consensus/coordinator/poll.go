@@ -93,7 +93,9 @@ func (p *poll) hedgeAfter(wait time.Duration, hedge func()) {
 }
 
 func (p *poll) ask(node string) {
-	p.await(node)
+	if p.await(node); p.term.isStranger(node) { // It is asked at a later retry, should its own disk return.
+		return
+	}
 	if !slices.Contains(p.inFlight, node) {
 		p.inFlight = append(p.inFlight, node)
 	}

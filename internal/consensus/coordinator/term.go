@@ -235,6 +235,10 @@ func (t *term) end(why pb.Why) {
 	t.leaveResets()
 }
 
+// isStranger reports whether a node is on a disk that is no member. It is sent nothing, so a group whose refill has
+// yet to begin costs what it did while that node was down.
+func (t *term) isStranger(node string) bool { return protocol.IsStranger(t.config, t.env, node) }
+
 // message returns a request to a replica.
 func (t *term) message(repo string, body protocol.Body) *pb.Message {
 	return &pb.Message{

@@ -23,6 +23,7 @@ type Network interface {
 	Send(to string, m *pb.Message)
 	UpFor(node string) time.Duration
 	Health(node string) protocol.Health
+	Disk(node string) uint64
 	Ping(node string)
 	Backlog(node string) time.Duration
 	RoundTrip() time.Duration

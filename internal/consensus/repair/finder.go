@@ -238,11 +238,11 @@ func (f *Finder) begin(peer string) {
 	f.run(c)
 }
 
-// isLeftToAMove reports whether a move is filling this disk with a group. That goes at the pace which pushes allow, and a comparison would
+// isLeftToAMove reports whether a move is to fill this disk with a group. That goes at the pace which pushes allow, and a comparison would
 // list all of a new disk's groups at once. With a member down the move may be stuck, just when another copy is needed most.
 func (f *Finder) isLeftToAMove(group uint32) bool {
 	config, nodes := f.Map.ConfigAndNodes(group)
-	return protocol.IsMoving(config) && slices.ContainsFunc(protocol.Additions(config), f.self().Is) && !slices.ContainsFunc(nodes, f.isDown)
+	return !slices.ContainsFunc(config.GetMembers(), f.self().Is) && !slices.ContainsFunc(nodes, f.isDown)
 }
 
 func (f *Finder) self() protocol.Peer {

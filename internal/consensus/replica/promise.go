@@ -64,6 +64,13 @@ func (g *group) obeys(req request) bool {
 	return false
 }
 
+// mayConfirm reports whether this disk and the sender of an unvoted entry are a majority (rule 18). A new disk is sent such
+// entries in its predecessor's name. If it recorded one, that could outrank a committed entry once the disk had become a member.
+func (r *Replica) mayConfirm(req request) bool {
+	config, self := r.Map.Config(req.Group), protocol.Peer{Node: r.Self, Disk: r.Recovery.Disk.Watermark().Disk}
+	return config.GetVersion() == req.Epoch.GetVersion() && protocol.IsQuorum(config, []protocol.Peer{req.from, self})
+}
+
 // proceed takes the group's next step, if nothing in progress forbids it.
 func (g *group) proceed() {
 	switch {

@@ -52,6 +52,8 @@ func (p *repo) offer(req request, packed *pb.EntryWithPacks) {
 	switch {
 	case o == nil:
 		p.acknowledge(req, false)
+	case req.GetRecord().Unvoted && req.from.Node != p.replica.Self && !p.replica.mayConfirm(req):
+		p.acknowledge(req, false)
 	case req.from.Node != p.replica.Self && p.replica.revokedAmong(req.GetRecord().Credentials) != nil:
 		p.acknowledge(req, false)
 	case !req.GetRecord().Unvoted || req.from.Node != p.replica.Self:

@@ -79,8 +79,10 @@ func (s *stage) Health(node string) protocol.Health {
 	return protocol.Steady
 }
 
-func (*stage) Ping(string)                         {}
-func (s *stage) RoundTrip() time.Duration          { return s.pingTime }
+func (*stage) Ping(string)                {}
+func (s *stage) RoundTrip() time.Duration { return s.pingTime }
+func (*stage) Disk(string) uint64         { return 0 }
+
 func (s *stage) Backlog(node string) time.Duration { return s.backlogs[node] }
 
 func (s *stage) pass(d time.Duration) {

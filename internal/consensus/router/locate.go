@@ -144,7 +144,7 @@ func asksChanges(read *pb.Read) bool { return read.GetRefs().GetHave() > 0 }
 // answers. A read then takes one round trip and four messages.
 func (p *probe) startLean() {
 	p.open(widenAfter + min(4*p.client.roundTrip, time.Second))
-	need, turn := len(p.call.Among)/2+1, int(p.client.env.Random()>>33)%max(len(p.call.Among), 1)
+	need, turn := len(p.config.GetMembers())/2+1, int(p.client.env.Random()>>33)%max(len(p.call.Among), 1)
 	nodes := append(append(p.room.nodes[:0], p.call.Among[turn:]...), p.call.Among[:turn]...)
 	// The coordinator's replica is the first to publish, and alone knows that an entry is undecided.
 	p.coordinator = p.client.group(p.group).epoch.GetNode()
@@ -153,7 +153,7 @@ func (p *probe) startLean() {
 		p.client.doubts.share(p.coordinator, nodes)
 	}
 	protocol.SortByHealth(nodes, p.config, &p.healths)
-	if len(nodes) == 0 || p.healths.Health(nodes[need-1]) < protocol.Recovering || protocol.IsMoving(p.config) {
+	if len(nodes) == 0 || p.healths.Health(nodes[need-1]) < protocol.Recovering {
 		p.start()
 		return
 	}
@@ -163,12 +163,24 @@ func (p *probe) startLean() {
 	} else {
 		p.client.nearFirst(p.config, nodes[1:])
 	}
+	for need < len(nodes) && !p.suffice(nodes[:need]) {
+		need++
+	}
 	p.spared = nodes[need:]
 	p.client.env.Send(nodes[0], p.question(0, p.early.Read))
 	plain := p.question(0, nil)
 	for _, node := range nodes[1:need] {
 		p.client.env.Send(node, plain)
 	}
+}
+
+// suffice reports whether some nodes are well, and their answers would make a majority. A learner's or a stranger's would not count.
+func (p *probe) suffice(nodes []string) bool {
+	return protocol.HasMajority(p.config, func(m *pb.Member) bool {
+		disk := p.healths.Disk(m.Node)
+		return slices.Contains(nodes, m.Node) && p.healths.Health(m.Node) >= protocol.Recovering &&
+			(disk == m.Disk || disk == 0 && !protocol.IsReplaced(p.config, m))
+	})
 }
 
 // server returns which of nodes is to serve a read that may be large: a near one, or else any of the first few that is well.

@@ -155,6 +155,28 @@ func TestRebalancingIsBoundedForEachNodeButANewDiskIsNot(t *testing.T) {
 	require.Len(t, p.plan(), 600-defaultMovesPerNode/100)
 }
 
+func TestANewDiskIsGivenItsGroupsInWaves(t *testing.T) {
+	p := newPaper(t, 3, 2*mostMoves+1)
+	p.edit(t, "node1", func(n *clustermap.Node) { n.Disk++ })
+	first := p.plan()
+	require.Len(t, first, mostMoves)
+	require.Empty(t, p.plan())
+	for _, row := range first[:10] {
+		p.write(clustermap.GroupRow(p.view.Successor(row.Config, row.Config.Next, nil)))
+	}
+	require.Len(t, p.plan(), 10)
+}
+
+func TestMovesThatHaveLostTheirMajorityHoldUpNoOthers(t *testing.T) {
+	p := newPaper(t, 6, 6*mostMoves)
+	p.edit(t, "node1", func(n *clustermap.Node) { n.Disk++ })
+	first := p.plan()
+	partner := first[0].Config.Members[0].Node
+	p.conditions[partner] = condition{silence: time.Minute}
+	stopped := slices.DeleteFunc(first, func(row *clustermap.Row) bool { return !slices.Contains(protocol.NodesOf(row.Config), partner) })
+	require.Len(t, p.plan(), len(stopped))
+}
+
 func TestANearlyFullDiskTakesNothing(t *testing.T) {
 	p := newPaper(t, 3, 60)
 	p.add()

@@ -71,11 +71,15 @@ func (s *schedule) isDone() bool {
 func (s *schedule) admit(view *clustermap.View) (admitted []*clustermap.Row) {
 	// Every node of the group that is up takes part, as a source or a target.
 	helps, moving := map[string]int{}, false
+	var room int
 	isBusy := func(m *pb.Member) bool {
-		return helps[m.Node] >= s.room && s.fleet.conditions[s.fleet.index[m.Node]].up
+		return helps[m.Node] >= room && s.fleet.conditions[s.fleet.index[m.Node]].up
 	}
 	begin := func(c *pb.Config) {
 		moving = moving || protocol.IsMoving(c)
+		if !protocol.IsMajority(c.Members, s.fleet.up) { // Its move has stopped, and must not hold up those that can go on.
+			return
+		}
 		for _, node := range protocol.NodesOf(c) {
 			helps[node]++
 		}
@@ -84,6 +88,10 @@ func (s *schedule) admit(view *clustermap.View) (admitted []*clustermap.Row) {
 		begin(view.Config(group))
 	}
 	for _, next := range s.steps {
+		// Each group of a new disk is short of a copy, so its coordinators are kept supplied, and they set the pace.
+		if room = s.room; next.urgency == refilling {
+			room = mostMoves
+		}
 		busy := slices.ContainsFunc(next.to.Members, isBusy) || slices.ContainsFunc(protocol.Target(next.to), isBusy)
 		if next.urgency == atOnce || !busy && (next.urgency != rehome || !moving) {
 			begin(next.to)

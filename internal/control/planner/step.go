@@ -16,8 +16,10 @@ type step struct {
 type urgency int
 
 const (
-	// atOnce steps copy nothing, or copy to a new disk that has nothing else to do.
+	// atOnce steps copy nothing.
 	atOnce urgency = iota
+	// refilling steps copy to a new disk that has nothing else to do.
+	refilling
 	// weakened groups are short of a copy.
 	weakened
 	routine
@@ -43,7 +45,7 @@ func (f *fleet) refill(c *pb.Config) step {
 			next[i] = f.member(f.index[m.Node])
 		}
 	}
-	return step{f.view.Successor(c, f.upFirst(c.Members), next), atOnce}
+	return step{f.view.Successor(c, f.upFirst(c.Members), next), refilling}
 }
 
 // toward returns the first step from a group's members to the target nodes. The next plan finds the rest.

@@ -244,6 +244,8 @@ func (l *loop) Ping(node string) {
 func (l *loop) RoundTrip() time.Duration { return l.measuring.monitor.RoundTrip() }
 
 // Backlog is zero, as simulated work never waits for a thread.
+func (l *loop) Disk(node string) uint64 { return l.heardOf[l.named[node].index].GetDisk() }
+
 func (*loop) Backlog(string) time.Duration { return 0 }
 
 // lag delays one link, or all of a machine's.

@@ -139,7 +139,7 @@ var mutants = []mutant{
 	{"rule 18 records on another's vote", "consensus/replica/replay.go", "case bytes.Equal(v.Vote, won.Vote):", "case r.unvoted || bytes.Equal(v.Vote, won.Vote):"},
 	{"rule 18 overwrites what is recorded", "consensus/replica/stream.go", "(p.row.Recorded != nil || p.mayHaveHeld()", "(p.mayHaveHeld()"},
 	{"rule 18 presumes past a recorded entry", "consensus/coordinator/oneround.go", "row.Recorded != nil || ", ""},
-	{"rule 18 takes two of five for a majority", "consensus/coordinator/oneround.go", "len(r.term.config.Members) == 3 && !protocol.IsMoving(r.term.config)", "len(r.term.nodes) >= 3"},
+	{"rule 18 takes one round where few can confirm", "consensus/coordinator/oneround.go", "len(c.Members) == 3 && (!protocol.IsJoint(c) || !protocol.HasMajority(c, cannotConfirm))", "cannotConfirm != nil"},
 	{"rule 18 blames a replica on one vote", "consensus/replica/replay.go", "case unvoted && (", "case false && ("},
 	{"rule 18 takes one round again", "consensus/router/push.go", "p.last == nil && p.seenSound", "p.seenSound"},
 	{"rule 6 votes on a landing without its index", "consensus/replica/vote.go", "n.trial.mayDefer = n.MayDefer", ""},
@@ -216,6 +216,7 @@ func TestMutants(t *testing.T) {
 	require.True(t, t.Run("and those of giving way", TestScenariosOfGivingWay))
 	require.True(t, t.Run("and those of an emptied holder", TestScenariosOfAnEmptiedHolder))
 	require.True(t, t.Run("and those of refills", TestScenariosOfRefills))
+	require.True(t, t.Run("and those of the short path", TestScenariosOfTheShortPath))
 	require.True(t, t.Run("and those of comparisons", TestScenariosOfComparisons))
 	require.True(t, t.Run("and those of renames", TestScenariosOfRenames))
 	require.True(t, t.Run("and those of a failover", TestScenariosOfAFailover))

@@ -31,10 +31,13 @@ type network struct {
 type traffic struct {
 	from, to *machine
 	kind     reflect.Type
+	// only, unless nil, narrows it further.
+	only func(*pb.Message) bool
 }
 
 func (t traffic) matches(from, to *machine, m *pb.Message) bool {
-	return (t.from == nil || t.from == from) && (t.to == nil || t.to == to) && (t.kind == nil || t.kind == reflect.TypeOf(m.Body))
+	return (t.from == nil || t.from == from) && (t.to == nil || t.to == to) && (t.kind == nil || t.kind == reflect.TypeOf(m.Body)) &&
+		(t.only == nil || t.only(m))
 }
 
 // storm loses or delays some messages.

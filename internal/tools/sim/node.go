@@ -45,8 +45,6 @@ type machine struct {
 	// process is the latest to run here, and earlier lists all before it.
 	process *process
 	earlier []*process
-	// lacksBatches has it refuse SecureAll, as release 0.7.0 does.
-	lacksBatches bool
 	// gone keeps it from starting.
 	gone bool
 	// troubles counts the faults that it is the victim of.
@@ -232,10 +230,6 @@ func (p *process) receive(sender *machine, watermark *pb.Watermark, m *pb.Messag
 		if purge.Generation == 0 || own <= purge.Generation && purge.Generation <= r.head().GetMeta().GetGeneration() {
 			p.disk.purgeWaited[r.index] = true
 		}
-	}
-	if m.GetSecureAll() != nil && p.lacksBatches {
-		m = m.CloneVT()
-		m.Body = nil
 	}
 	if m.To != pb.Role_WITNESS && p.set != nil {
 		p.set.Receive(from, m)

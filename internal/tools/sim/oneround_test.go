@@ -110,7 +110,7 @@ func (s *scene) submittedAgain() {
 	require.Equal(s.t, before, s.counts["unvoted records"])
 }
 
-// A and D are no majority of the old members, so D must record nothing on A's vote.
+// A and D are no majority of the old members, so D must record nothing on A's vote. B could, but a push must not depend on B alone.
 func (s *scene) quietPushDuringAMove() {
 	s.create(s.a)
 	s.move(s.a, s.b, s.d)

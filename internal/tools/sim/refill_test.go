@@ -16,7 +16,6 @@ func TestScenariosOfRefills(t *testing.T) {
 		{"a move waits for every repository of a batch", (*scene).moveBesideAnUncopiedRepository},
 		{"a move settles a repository whose last entry is only recorded", (*scene).moveOfARecordedEntry},
 		{"a move passes a row that has no entry", (*scene).moveOfAnEmptyRow},
-		{"a move ends though a member does not know SecureAll", (*scene).moveOntoAnEarlierRelease},
 		{"a batch whose source dies is made up for", (*scene).sourceDiesInABatch},
 		{"a late batch does not set a replica back", (*scene).lateBatch},
 		{"a late batch brings nothing to a node that has left", (*scene).batchAfterLeaving},
@@ -108,15 +107,6 @@ func (s *scene) moveOfAnEmptyRow() {
 	s.moveToD()
 	s.wait(3 * time.Second)
 	require.False(s.t, s.isMoving())
-}
-
-func (s *scene) moveOntoAnEarlierRelease() {
-	s.createAll()
-	s.d.lacksBatches = true
-	s.moveToD()
-	s.wait(3 * time.Second)
-	require.False(s.t, s.isMoving())
-	s.requireFull(s.d)
 }
 
 // holdBatch returns when a batch for D has been read, and is on its way.

@@ -103,7 +103,7 @@ func TestScenarios(t *testing.T) {
 		{"a ballot that starts again gets no vote of its first start", (*scene).ballotStartsAgain},
 		{"a push that nobody confirms is decided in two rounds", (*scene).alwaysOutvoted},
 		{"a push that is submitted again takes two rounds", (*scene).submittedAgain},
-		{"a group that is moving takes two rounds", (*scene).quietPushDuringAMove},
+		{"a push takes two rounds while a member that is up is switched for another", (*scene).quietPushDuringAMove},
 		{"a read is not refused while its first probe is on its way", (*scene).quorumReturns},
 		{"a read does not wait for an undecided entry", (*scene).readBesideAnUndecidedEntry},
 		{"it waits for one that has been acknowledged", (*scene).readBeforeThePublish},
