@@ -311,7 +311,7 @@ func (n *node) receive(from protocol.Peer, m *pb.Message) {
 
 // serve takes part in the cluster until ctx ends, and then hands over.
 func (n *node) serve(ctx context.Context, streamsPort net.Listener) error {
-	peers := streams.NewClient(streams.ClientOptions{TLS: n.tls, Address: n.control.Address})
+	peers := streams.NewClient(streams.ClientOptions{TLS: n.tls, Address: n.control.Address, Serves: n.serves})
 	defer peers.Close()
 	moved := newBatch[*pb.Config]()
 	recovering, err := n.recoveryOptions()

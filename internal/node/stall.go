@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quorate/internal/base/wake"
+	"quorate/internal/protocol/health"
 	"quorate/internal/protocol/pb"
 )
 
@@ -44,4 +45,10 @@ func (s *stallWatch) delay() time.Duration {
 		return time.Since(*since)
 	}
 	return 0
+}
+
+// serves reports whether a node is up and its disk has not hung, so that a copy from it can get further.
+func (n *node) serves(node string) bool {
+	_, syncDelay := n.network.DiskOf(node)
+	return n.network.UpFor(node) > 0 && syncDelay < health.HungAfter
 }

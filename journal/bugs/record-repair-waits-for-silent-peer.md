@@ -1,18 +1,16 @@
-# A repair waits for a source that is known to be down, and pushes fail meanwhile
+# A repair waited for a source that was known to be down, and pushes failed meanwhile
 
-State: open.
+State: fixed.
 
 An outside tester found it, with `record-repair-waits-for-silent-peer.sh`.
 
-**How it shows.** A node is paused for 4 s, and misses some pushes of 1 MB. Just after it is resumed, the node that it
-copies from is paused. The third has all that it lacks, yet a few pushes wait for over four seconds and are refused with
-`no quorum`.
+**How it showed.** A node was paused for 4 s, and missed some pushes of 1 MB. Just after it was resumed, the node that it
+copied from was paused. The third had all that it lacked, yet a few pushes waited for over four seconds and were refused
+with `no quorum`.
 
-**Likely cause.** A copy stays with its source until `streams.Watch` has missed two pings, though heartbeats find the
-node down after 500 ms. That uses up the five seconds of the pushes that wait for the copy.
+**Cause.** A copy stayed with its source until `streams.Watch` had missed two pings, though heartbeats find the node down
+after 500 ms. That used up the five seconds of the pushes that waited for the copy.
 
-**Fix.** No fix has been tried.
+**Fix.** A copy [heeds the heartbeats](core-hung-source-stops-move.md).
 
-**Test.** `TestARepairLeavesASourceThatIsKnownToBeDown` (`internal/tools/sim`) shows that the replica asks no other
-source meanwhile. It is expected to fail. It models a copy that lasts until its pings are missed, so a fix in the copier
-must change that model too.
+**Test.** Those of that fix, and `TestARepairLeavesASourceThatIsKnownToBeDown` (`internal/tools/sim`).

@@ -58,6 +58,8 @@ type ClientOptions struct {
 	Address func(node string) string
 	// Up, unless nil, reports whether a node is answering heartbeats.
 	Up func(node string) bool
+	// Serves, unless nil, reports whether a node is up and its disk answers. A session soon leaves one that does not.
+	Serves func(node string) bool
 	// Restarting, unless nil, pauses and reports true if the nodes may all be restarting on purpose.
 	Restarting func(context.Context) bool
 	// Reachable is nil but in tests, which know whether they have cut a node off. One that they have not is never taken for silent.
@@ -160,6 +162,11 @@ func (c *Client) Open(ctx context.Context, node string, window Window) (*Session
 		s.Cancel(ErrSilent)
 		c.disconnect(to, conn)
 	})
+	if c.opts.Serves != nil {
+		watched := &watchedConn{ClientConnInterface: conn}
+		s.Conn = watched
+		go leaveIfNotServing(s.Ctx, func() bool { return !watched.isHeldUp() || c.opts.Serves(node) }, s.Cancel)
+	}
 	return s, nil
 }
 

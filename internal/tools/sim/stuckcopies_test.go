@@ -9,28 +9,51 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/consensus/replica"
+	"quorate/internal/protocol/health"
 	"quorate/internal/protocol/pb"
 	"quorate/internal/tools/knownissue"
 )
+
+// awaitNotServing models a copy whose source sends nothing. It ends once heartbeats show why, as in services/streams.
+func (p *process) awaitNotServing(node string) error {
+	for {
+		if _, syncDelay := (cluster{p}).DiskOf(node); p.upFor(node) == 0 || syncDelay >= health.HungAfter {
+			return errNoPeer
+		}
+		p.sleep(100 * time.Millisecond)
+	}
+}
+
+// hungSource has the disk hang of the first node that is asked for a batch.
+type hungSource struct {
+	replica.Peers
+	copier *process
+	hung   string
+}
+
+func (p *hungSource) Small(node string, names []string) ([]*pb.Snapshot, error) {
+	if p.hung == "" {
+		p.hung, p.copier.named[node].disk.stalledUntil = node, p.copier.now+time.Hour
+	}
+	if node == p.hung {
+		return nil, p.copier.awaitNotServing(node)
+	}
+	return p.Peers.Small(node, names)
+}
 
 // The source of a batch answers its pings, but its disk hangs. The two other members have everything.
 func TestAMoveTakesFromAnotherSourceWhatAHungOneDoesNotSend(t *testing.T) {
 	s := newScene(t)
 	s.createAll()
-	s.holdsBatches = true
+	copies := &hungSource{Peers: s.d.process.set.Replica.Peers, copier: s.d.process}
+	s.d.process.set.Replica.Peers = copies
 	s.moveToD()
-	s.wait(time.Second)
-	asked := s.counts["batches read"]
-	require.Positive(t, asked)
-	s.wait(5 * time.Minute)
-	var stuck error
-	if s.isMoving() && s.counts["batches read"] == asked {
-		stuck = errors.New("after five minutes the move still waits for its first source")
-	}
-	knownissue.Expect(t, "core-hung-source-stops-move", "waits for its first source", stuck)
-	s.holdsBatches = false
-	s.wait(20 * time.Second)
+	s.until(func() bool { return copies.hung != "" })
+	tip := s.r.child(nil)
+	s.push(s.g1, pushOf(update(refMain, nil, tip)), tip) // The node learns of the hang by writing.
+	s.wait(30 * time.Second)
 	require.False(t, s.isMoving())
+	s.requireFull(s.d)
 }
 
 // D is up, and never catches up.
@@ -51,7 +74,7 @@ func TestAMoveGivesUpOnALearnerThatGetsNoFurther(t *testing.T) {
 	require.False(t, s.isMoving())
 }
 
-// silencedSource pauses the first node that is asked for a snapshot. That copy then lasts until its pings have been missed.
+// silencedSource pauses the first node that is asked for a snapshot.
 type silencedSource struct {
 	replica.Peers
 	copier *process
@@ -62,11 +85,9 @@ func (p *silencedSource) Snapshot(node, repo string, mine *pb.Row) (*pb.Snapshot
 	if p.asked = append(p.asked, node); len(p.asked) > 1 {
 		return p.Peers.Snapshot(node, repo, mine)
 	}
-	const missedPings = 5 * time.Second
-	p.copier.named[node].process.pausedUntil = p.copier.now + 4*missedPings
+	p.copier.named[node].process.pausedUntil = p.copier.now + 20*time.Second
 	p.copier.changed()
-	p.copier.sleep(missedPings)
-	return nil, errNoPeer
+	return nil, p.copier.awaitNotServing(node)
 }
 
 func TestARepairLeavesASourceThatIsKnownToBeDown(t *testing.T) {
@@ -86,12 +107,8 @@ func TestARepairLeavesASourceThatIsKnownToBeDown(t *testing.T) {
 	s.until(func() bool { return len(copies.asked) > 0 })
 	s.until(func() bool { return set.Replica.Env.UpFor(copies.asked[0]) == 0 })
 	s.wait(2 * time.Second)
-
-	var waits error
-	if len(copies.asked) == 1 {
-		waits = errors.New("two seconds after its source was found down, the repair has asked no other")
-	}
-	knownissue.Expect(t, "record-repair-waits-for-silent-peer", "has asked no other", waits)
+	require.Len(t, copies.asked, 2)
+	require.NotEqual(t, copies.asked[0], copies.asked[1])
 	s.wait(10 * time.Second)
 	s.requireFull(s.c)
 }
