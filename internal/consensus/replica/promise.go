@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"quorate/internal/protocol"
@@ -64,11 +65,14 @@ func (g *group) obeys(req request) bool {
 	return false
 }
 
-// mayConfirm reports whether this disk and the sender of an unvoted entry are a majority (rule 18). A new disk is sent such
-// entries in its predecessor's name. If it recorded one, that could outrank a committed entry once the disk had become a member.
+// mayConfirm reports whether this disk is the member that the sender of an unvoted entry means by the node's name (rule 18).
+// A new disk is sent such entries in its predecessor's place. If it recorded one, that could outrank a committed entry
+// once the disk had become a member. The map may lag: no other disk of this node joins the group while this one runs.
 func (r *Replica) mayConfirm(req request) bool {
 	config, self := r.Map.Config(req.Group), protocol.Peer{Node: r.Self, Disk: r.Recovery.Disk.Watermark().Disk}
-	return config.GetVersion() == req.Epoch.GetVersion() && protocol.IsQuorum(config, []protocol.Peer{req.from, self})
+	isOtherDisk := func(m *pb.Member) bool { return m.Node == self.Node && m.Disk != self.Disk }
+	return !slices.ContainsFunc(config.GetMembers(), isOtherDisk) && !slices.ContainsFunc(protocol.Target(config), isOtherDisk) &&
+		protocol.HasMember(config, self)
 }
 
 // proceed takes the group's next step, if nothing in progress forbids it.
