@@ -141,7 +141,8 @@ func (c *class) charge(elapsed time.Duration) {
 }
 
 // plan runs the first jobs in the fair order that fit in so many cores, and pauses the rest. It returns the cores that it expects in use.
-func (c *class) plan(now time.Time, cores float64) (busy float64) {
+// If the class is held, it runs only those that others wait for.
+func (c *class) plan(now time.Time, cores float64, held bool) (busy float64) {
 	c.cores = max(cores, c.floor)
 	slices.SortFunc(c.jobs, func(a, b *job) int {
 		return cmp.Or(a.path.compare(&b.path), a.arrived.Compare(b.arrived))
@@ -154,7 +155,7 @@ func (c *class) plan(now time.Time, cores float64) (busy float64) {
 	running := 0
 	for _, j := range c.jobs {
 		// Half a core is room for another job. Below one core, the credit makes a single job run part of the time.
-		room := c.credit > 0 && busy+0.5 <= max(c.cores, 1)
+		room := !held && c.credit > 0 && busy+0.5 <= max(c.cores, 1)
 		switch {
 		case j.mustRun():
 		case room && c.start(j):

@@ -373,3 +373,23 @@ func TestTheHolderOfAPermitIsNotPausedWhileAnybodyWaitsForOne(t *testing.T) {
 	require.NoError(t, <-taken)
 	require.Empty(t, holder.held)
 }
+
+func TestUpkeepWaitsForAReplicaThatCatchesUpButNotForEver(t *testing.T) {
+	m := newModel(Options{Cores: 8})
+	all := []*job{m.job(Spec{Class: Repair}, 1), m.job(Spec{Class: Cleaning}, 1), m.job(Spec{Class: Maintenance}, 1)}
+	catchUp := func(lasts time.Duration) (cores []float64) {
+		const step = remembered / 2
+		cores = make([]float64, len(all))
+		for range lasts / step {
+			m.catchUp.note(m.now)
+			for i, used := range m.run(step, false, 0, all...) {
+				cores[i] += used * float64(step) / float64(lasts)
+			}
+		}
+		return cores
+	}
+	require.InDeltaSlice(t, []float64{1, 0, 0}, catchUp(5*time.Second), 0.05)
+	m.run(remembered, false, 0)
+	require.InDeltaSlice(t, []float64{1, 1, 1}, m.run(10*time.Second, false, 0, all...), 0.05)
+	require.InDeltaSlice(t, []float64{1, 0.5, 0.5}, catchUp(4*maxHold), 0.05)
+}

@@ -6,6 +6,7 @@
 //
 //	scheduler.go  how many cores all jobs may use
 //	class.go      which jobs of a class run
+//	catchup.go    when upkeep waits for a replica that is catching up
 //	account.go    the fair order of tenants, repositories, subjects and kinds of work
 //	job.go        what a job's own code calls
 //	transfer.go   a gateway's sending of long answers
@@ -15,6 +16,7 @@
 // Invariants:
 //   - Jobs may use all the cores, unless pushes are arriving and short work has to wait for a processor. Requests then get there gradually.
 //   - Each class has a floor of processor time, and may start one job beyond its memory and disk space. So every job ends.
+//     Only a replica that is catching up holds back Cleaning and Maintenance altogether, and for at most half of the time.
 //   - A job is never paused while it holds a Mutex or one of Permits for which anybody waits.
 package jobs
 
@@ -70,6 +72,7 @@ type Scheduler struct {
 	window                      float64
 	ticking                     bool
 	tickedAt, pushedAt, askedAt time.Time
+	catchUp                     catchUp
 }
 
 // New returns a scheduler.
@@ -223,7 +226,7 @@ func (s *Scheduler) plan(now time.Time) (jobs int) {
 		if Class(i) == Request {
 			cores = min(left, s.window)
 		}
-		left -= s.classes[i].plan(now, cores)
+		left -= s.classes[i].plan(now, cores, Class(i) >= Cleaning && s.catchUp.holds(now))
 		jobs += len(s.classes[i].jobs)
 	}
 	return jobs
