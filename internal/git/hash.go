@@ -24,10 +24,14 @@ var hashers = [...]sync.Pool{
 // NewHasher returns a hasher for an object of that kind and size.
 func (f Format) NewHasher(kind Kind, size uint64) *Hasher {
 	h := hashers[f].Get().(*Hasher)
+	h.begin(kind, size)
+	return h
+}
+
+func (h *Hasher) begin(kind Kind, size uint64) {
 	h.Reset()
 	header := append(append(h.buf[:0], kind.String()...), ' ')
 	h.Write(append(strconv.AppendUint(header, size, 10), 0))
-	return h
 }
 
 // Finish returns the id, and ends the use of h. It rejects content that bears
@@ -50,4 +54,17 @@ func (f Format) Hash(kind Kind, data []byte) (ID, error) {
 	h := f.NewHasher(kind, uint64(len(data)))
 	h.Write(data)
 	return h.Finish()
+}
+
+// Rehasher computes the ids of objects whose very bytes Hash has accepted before, on any node. It does not look for an attack again.
+type Rehasher struct{ h Hasher }
+
+// NewRehasher returns a Rehasher for one goroutine.
+func (f Format) NewRehasher() *Rehasher { return &Rehasher{Hasher{Hash: f.Checksum()}} }
+
+// Hash returns an object's id.
+func (r *Rehasher) Hash(kind Kind, data []byte) ID {
+	r.h.begin(kind, uint64(len(data)))
+	r.h.Write(data)
+	return IDOf(r.h.Sum(r.h.buf[:0]))
 }

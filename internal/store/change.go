@@ -42,8 +42,8 @@ type change struct {
 	// These change state.tables and state.objects.
 	tableChange  refs.TablesChange
 	objectChange objects.Change
-	// entry is the one that it publishes, if any.
-	entry   *db.StoredEntry
+	// entries is those that it publishes.
+	entries []publishedEntry
 	purge   *db.StoredPurge
 	planned [tasks]bool
 
@@ -108,7 +108,8 @@ func (c *change) end() {
 	c.tableChange.Cancel()
 	if len(c.added) <= maxReusedObjects {
 		clear(c.seen)
-		*c = change{added: c.added[:0], seen: c.seen}
+		clear(c.entries)
+		*c = change{added: c.added[:0], seen: c.seen, entries: c.entries[:0]}
 		changes.Put(c)
 	}
 }
@@ -116,8 +117,8 @@ func (c *change) end() {
 // show makes the change visible, once the log has it up to end.
 func (c *change) show(end uint64) {
 	s, r := c.s, c.r
-	if c.entry != nil {
-		c.remember(c.entry, end, s.log.Applied().Address)
+	for _, e := range c.entries {
+		c.remember(e.StoredEntry, end, s.log.Applied().Address)
 	}
 	c.tableChange.Keep()
 	if len(c.batch.Bytes()) > largeWriteBytes {

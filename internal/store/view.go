@@ -25,6 +25,8 @@ type View struct {
 	closed, mayDefer bool
 	// lookedUp, unless nil, is set by the lookups of checks.
 	lookedUp *atomic.Bool
+	// span is nil until Unpack is called.
+	span *intake.Span
 	// lastEntry and finder keep what each of an entry's many pushes would otherwise read again.
 	lastEntry *db.StoredEntry
 	finder    *rowFinder
@@ -115,8 +117,8 @@ type checked struct {
 	storageID, era uint64
 	stored         objects.Set
 	push           *pb.Push
-	// stacked says that it was made on top of an earlier one.
-	stacked bool
+	// stacked says that it was made on top of an earlier one, and unpacked that Unpack made it.
+	stacked, unpacked bool
 	// pack is the inline pack, if any.
 	pack []byte
 	// staged is the staged pack, if any, and file reads it.
@@ -162,6 +164,25 @@ func (v *View) Check(push *pb.Push, data []byte, earlier replica.Checked) (repli
 		result.Checked, err = repo.Check(push, data, before)
 	}
 	if err != nil {
+		return nil, err
+	}
+	return result, nil
+}
+
+// Unpack implements replica.View.
+func (v *View) Unpack(push *pb.Push, data []byte, earlier replica.Checked) (_ replica.Checked, err error) {
+	if err := v.s.admit(v.state, push); err != nil {
+		return nil, err
+	}
+	if v.span == nil {
+		v.span = v.intake().NewSpan()
+	}
+	result := &checked{storageID: v.state.storageID(), era: v.state.era, stored: v.state.objects, push: push, pack: data, unpacked: true}
+	var before *intake.Checked
+	if earlier != nil {
+		before, result.stacked = earlier.(*checked).Checked, true
+	}
+	if result.Checked, err = v.span.Unpack(push, data, before); err != nil {
 		return nil, err
 	}
 	return result, nil

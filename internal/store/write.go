@@ -22,6 +22,9 @@ import (
 // manyRefs take about a millisecond to set.
 const manyRefs = 2048
 
+// farBehindEntries is more than a replica on the live stream publishes at once.
+const farBehindEntries = 8
+
 // Record implements replica.Store.
 func (s *Store) Record(repo string, recorded *pb.Recorded, checks []replica.Checked) error {
 	if err := s.space.Allows(space.Last, 0); err != nil {
@@ -47,61 +50,90 @@ func (s *Store) Record(repo string, recorded *pb.Recorded, checks []replica.Chec
 
 // Publish implements replica.Store.
 func (s *Store) Publish(repo string, state *pb.State, entry *pb.Entry, checks []replica.Checked) error {
+	return s.PublishAll(repo, []replica.Step{{State: state, Entry: entry, Checked: checks}})
+}
+
+// PublishAll implements replica.Store.
+func (s *Store) PublishAll(repo string, steps []replica.Step) error {
 	if err := s.space.Allows(space.Last, 0); err != nil {
 		return err
 	}
-	return s.update(repo, lazily, func(c *change) error {
-		if at := c.row.State.Position; entry.Position != at+1 {
-			return fmt.Errorf("entry %d cannot follow position %d", entry.Position, at)
-		}
-		if err := c.keepIfOverruled(entry); err != nil {
-			return err
-		}
-		own, packs, err := c.takeIn(entry, checks)
-		if err != nil {
-			return err
-		}
-		c.adopt(state.Meta)
-		defaultBranch, err := c.setRefs(entry, state.Meta.GetHead())
-		if err != nil {
-			return err
-		}
-		if err := c.setRewinds(protocol.RewindsSetBy(entry)); err != nil {
-			return err
-		}
-		c.publishConsumed(state, entry)
-		c.entry = &db.StoredEntry{Entry: entry, Packs: packs}
-		c.putEntry(c.entry)
-		c.setRow(&pb.Row{State: state, Diverged: c.row.Diverged}, nil, nil)
-		if err := c.publishObjects(own); err != nil {
-			return err
-		}
-		c.planAfterAdoption(entry)
-		if defaultBranch.GetNew() != nil {
-			c.follow(defaultBranch.Ref, defaultBranch.New)
-		} else if !c.followsDefault() {
-			c.followHead()
-		}
-		c.noteForced(entry)
-		c.r.inFlightUntil.Store(0)
-		return nil
-	})
+	// On a tight disk cleaning is what makes room for the entries, and a purge waits for the cleaning that is under way.
+	if len(steps) >= farBehindEntries && !s.space.Tight() && len(s.purges.Ready()) == 0 {
+		s.options.Jobs.NoteCatchUp()
+	}
+	return s.update(repo, lazily, func(c *change) error { return c.publish(steps) })
 }
 
-// setRefs sets the references that an entry changes, and returns what it last does to the default branch, or nil.
-func (c *change) setRefs(entry *pb.Entry, defaultName string) (defaultBranch *pb.Update, _ error) {
+// publish applies entries in a row. One that changes the meta must be alone.
+func (c *change) publish(steps []replica.Step) error {
+	if err := c.keepIfOverruled(steps[0].Entry); err != nil {
+		return err
+	}
+	var rewinds []*pb.Rewinds
+	for i, step := range steps {
+		if at := c.row.State.Position + uint64(i); step.Entry.Position != at+1 {
+			return fmt.Errorf("entry %d cannot follow position %d", step.Entry.Position, at)
+		}
+		own, packs, err := c.takeIn(step.Entry, step.Checked)
+		if err != nil {
+			return err
+		}
+		c.entries = append(c.entries, publishedEntry{&db.StoredEntry{Entry: step.Entry, Packs: packs}, own})
+		rewinds = append(rewinds, protocol.RewindsSetBy(step.Entry)...)
+	}
+	state := steps[len(steps)-1].State
+	c.adopt(state.Meta)
+	defaultBranch, err := c.setRefs(state.Meta.GetHead())
+	if err != nil {
+		return err
+	}
+	if err := c.setRewinds(rewinds); err != nil {
+		return err
+	}
+	for i, step := range steps {
+		c.publishConsumed(step.State, step.Entry)
+		c.putEntry(c.entries[i].StoredEntry)
+		c.planAfterAdoption(step.Entry)
+	}
+	c.setRow(&pb.Row{State: state, Diverged: c.row.Diverged}, nil, nil)
+	if err := c.publishObjects(); err != nil {
+		return err
+	}
+	if defaultBranch.GetNew() != nil {
+		c.follow(defaultBranch.Ref, defaultBranch.New)
+	} else if !c.followsDefault() {
+		c.followHead()
+	}
+	for _, step := range steps {
+		c.noteForced(step.Entry)
+	}
+	c.r.inFlightUntil.Store(0)
+	return nil
+}
+
+// publishedEntry is an entry that a change publishes, with the check of each of its pushes.
+type publishedEntry struct {
+	*db.StoredEntry
+	checks []*checked
+}
+
+// setRefs sets the references that the entries change, and returns what they last do to the default branch, or nil.
+func (c *change) setRefs(defaultName string) (defaultBranch *pb.Update, _ error) {
 	var updates []*pb.Update
 	var tags []*pb.Ref
-	for _, v := range entry.Pushes {
-		if updates == nil {
-			updates, tags = slices.Clip(protocol.AppliedUpdates(v)), slices.Clip(v.Outcome.Tags)
-		} else {
-			updates, tags = append(updates, protocol.AppliedUpdates(v)...), append(tags, v.Outcome.Tags...)
+	for _, e := range c.entries {
+		for _, v := range e.Entry.Pushes {
+			if updates == nil {
+				updates, tags = slices.Clip(protocol.AppliedUpdates(v)), slices.Clip(v.Outcome.Tags)
+			} else {
+				updates, tags = append(updates, protocol.AppliedUpdates(v)...), append(tags, v.Outcome.Tags...)
+			}
 		}
 	}
 	if len(updates) > manyRefs {
 		loop.Detach()
-		c.batch.Grow(2 * entry.SizeVT()) // It takes the references and the entry.
+		c.batch.Grow(2 * c.entries[0].SizeVT()) // It takes the references and the entry.
 	}
 	for _, u := range updates {
 		if u.Ref == defaultName {
@@ -193,49 +225,67 @@ func (c *change) trusts(address uint64, one *checked) bool {
 	return c.s.log.ReadAt(logged, address) == nil && bytes.Equal(logged, one.pack)
 }
 
-// publishObjects adds the objects of c.entry's accepted pushes. An object that
-// is stored already is left alone, as two forms of it could make a cycle of deltas.
-func (c *change) publishObjects(checks []*checked) error {
-	var apart []byte // The bytes of those that are not in a pack as it came: landed or rewritten ones.
-	var apartAt []int
-	for i, one := range checks {
-		if one == nil || c.entry.Entry.Pushes[i].Outcome.Verdict != pb.Verdict_ACCEPTED {
-			continue
-		}
-		if err := c.publishStaged(one); err != nil {
-			return err
-		}
-		// The check has looked among the objects of its own time, and mostly there are no others.
-		newer := c.published().Since(&one.stored)
-		for id, packed := range one.Objects() {
-			if stored, err := newer.Has(id); err != nil {
-				return err
-			} else if stored || c.seen[id] {
-				c.r.pruning.relyOn(id)
+// publishObjects adds the objects of the entries' accepted pushes.
+func (c *change) publishObjects() error {
+	var apart apartObjects
+	for _, e := range c.entries {
+		for i, one := range e.checks {
+			if one == nil || e.Entry.Pushes[i].Outcome.Verdict != pb.Verdict_ACCEPTED {
 				continue
 			}
-			if i+1 < len(checks) {
-				c.seen[id] = true
+			if err := c.publishStaged(one); err != nil {
+				return err
 			}
-			offset, inside := offsetIn(one.pack, packed.Deflated)
-			address := c.entry.Packs[i] + offset
-			if !inside {
-				address = uint64(len(apart))
-				apart, apartAt = append(apart, packed.Deflated...), append(apartAt, len(c.added))
+			// The pushes after one that was unpacked were given its objects, and so do not bring them again.
+			mayRecur := i+1 < len(e.checks) && !one.unpacked
+			if err := c.addObjects(one, e.Packs[i], mayRecur, &apart); err != nil {
+				return err
 			}
-			c.added = append(c.added, objects.NewSingle(id, packed, address))
 		}
 	}
-	if len(apart) > 0 {
-		address, err := c.s.log.Put(c.r.name, apart)
+	if len(apart.streams) > 0 {
+		address, err := c.s.log.Put(c.r.name, apart.streams)
 		if err != nil {
 			return err
 		}
-		for _, i := range apartAt {
+		for _, i := range apart.places {
 			c.added[i].Address += address
 		}
 	}
 	c.objectChange.AddRecents(c.added)
+	return nil
+}
+
+// apartObjects is those that are not in a pack as it came: landed or rewritten ones.
+type apartObjects struct {
+	streams []byte
+	// places has their indexes in change.added.
+	places []int
+}
+
+// addObjects adds the objects of a push whose pack is at an address in the log. An object
+// that is stored already is left alone, as two forms of it could make a cycle of deltas.
+func (c *change) addObjects(one *checked, packAddress uint64, mayRecur bool, apart *apartObjects) error {
+	// The check has looked among the objects of its own time, and mostly there are no others.
+	newer := c.published().Since(&one.stored)
+	for id, packed := range one.Objects() {
+		if stored, err := newer.Has(id); err != nil {
+			return err
+		} else if stored || c.seen[id] {
+			c.r.pruning.relyOn(id)
+			continue
+		}
+		if mayRecur {
+			c.seen[id] = true
+		}
+		offset, inside := offsetIn(one.pack, packed.Deflated)
+		address := packAddress + offset
+		if !inside {
+			address = uint64(len(apart.streams))
+			apart.streams, apart.places = append(apart.streams, packed.Deflated...), append(apart.places, len(c.added))
+		}
+		c.added = append(c.added, objects.NewSingle(id, packed, address))
+	}
 	return nil
 }
 

@@ -12,6 +12,9 @@ var (
 	replays = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "quorate_replica_replays_total", Help: "Entries whose pushes had to be run when the entry came.",
 	})
+	spanned = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "quorate_replica_unpacked_entries_total", Help: "Committed entries that were taken without judging their pushes again.",
+	})
 	diverged = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "quorate_replica_wrong_total", Help: "Times that a replica was outvoted or found damaged.",
 	})

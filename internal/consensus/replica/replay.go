@@ -17,12 +17,13 @@ var (
 	errLacking  = errors.New("no peer has the objects that an entry needs")
 )
 
-// ran reports whether the replica's own runs gave the entry's votes. If it has yet to run them, it does.
+// ran reports whether the replica's own runs gave the entry's votes. If it has yet to run them, it does,
+// unless the entry is committed and a span takes it.
 func (p *repo) ran(o *offer) bool {
 	if o.checked == nil {
 		packs, checked, running := p.recall(o.Entry)
 		o.checked = checked
-		if checked == nil && !running {
+		if checked == nil && !running && !p.startSpan(o) {
 			p.replay(o, packs)
 		}
 	}

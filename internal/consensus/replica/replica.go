@@ -9,6 +9,7 @@
 //	stream.go   entries, recorded and published in order (rules 8, 9)
 //	replay.go   entries whose runs it missed
 //	sweep.go    timeouts
+//	span.go     committed entries, taken many at a time (rule 13)
 //	task.go     work away from the events
 //	read.go     positions and reads                     (rule 12)
 //	repair.go   catching up, and snapshots              (rules 13, 14)

@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"errors"
 	"slices"
+	"sort"
 	"time"
 
 	"quorate/internal/protocol"
@@ -44,7 +45,8 @@ type repo struct {
 	// runs holds runs by the id of each of their pushes.
 	runs     map[string]*run
 	runBytes int
-	waiters  []waiter
+	// waiters is in order of position, and then of arrival.
+	waiters []waiter
 	// reads counts those being served.
 	reads int
 	// busy is set while the one write, replay or copy is in progress.
@@ -147,7 +149,12 @@ func (p *repo) setRow(row *pb.Row) {
 		p.watch()
 	}
 	p.group.noteHeld(p)
-	p.release(true, p.satisfies)
+	p.releaseAmong(p.waitersUpTo(p.published()), true, p.satisfies)
+}
+
+// waitersUpTo counts the waiters for a position or an earlier one. A replica that is catching up has thousands for later ones.
+func (p *repo) waitersUpTo(position uint64) int {
+	return sort.Search(len(p.waiters), func(i int) bool { return p.waiters[i].position > position })
 }
 
 func (p *repo) satisfies(w waiter) bool {
@@ -156,14 +163,20 @@ func (p *repo) satisfies(w waiter) bool {
 
 // release ends the waits that match.
 func (p *repo) release(reached bool, match func(waiter) bool) {
+	p.releaseAmong(len(p.waiters), reached, match)
+}
+
+// releaseAmong is release for so many of the first waiters.
+func (p *repo) releaseAmong(count int, reached bool, match func(waiter) bool) {
 	var ended []waiter
-	p.waiters = slices.DeleteFunc(p.waiters, func(w waiter) bool {
+	left := slices.DeleteFunc(p.waiters[:count], func(w waiter) bool {
 		if !match(w) {
 			return false
 		}
 		ended = append(ended, w)
 		return true
 	})
+	p.waiters = slices.Delete(p.waiters, len(left), count)
 	for _, w := range ended {
 		p.replica.heldBytes -= requestOverheadBytes
 		w.done(reached)
@@ -178,7 +191,7 @@ func (p *repo) await(w waiter) {
 		w.done(false)
 	default:
 		w.since = p.env.Now()
-		p.waiters = append(p.waiters, w)
+		p.waiters = slices.Insert(p.waiters, p.waitersUpTo(w.position), w)
 		p.replica.heldBytes += requestOverheadBytes
 		p.watch()
 	}

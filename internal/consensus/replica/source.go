@@ -34,7 +34,7 @@ func (r *Replica) serveWaitingPulls() {
 }
 
 // servePull sends a peer the entries that it lacks. They prove themselves, and
-// the peer runs each one, so even a diverged replica cannot pass on its fault.
+// the peer checks each one, so even a diverged replica cannot pass on its fault.
 func (p *repo) servePull(req request, pull *pb.Pull) {
 	// Only word of an entry that is here helps. Replicas that seek one which is gone would keep each other seeking.
 	if p.replica.believes(req) && p.holds(pull.Known) {

@@ -31,6 +31,9 @@ type Store interface {
 	// another or none. It need not be durable. For some minutes View.Pack can
 	// still return the entry's packs.
 	Publish(repo string, state *pb.State, entry *pb.Entry, checked []Checked) error
+	// PublishAll is Publish, in one write, for entries in a row that change only references.
+	// Their objects come from View.Unpack, each push's on top of the one before.
+	PublishAll(repo string, steps []Step) error
 	// Install durably replaces the published state, whose objects Peers.Snapshot
 	// has brought, and clears the diverged flag. What a diverged replica held is set
 	// aside. The recorded entry stays only if the state does. Only a diverged replica's position may fall.
@@ -66,6 +69,13 @@ type Store interface {
 	List(group uint32) ([]*pb.Summary, error)
 	// View returns one repository as it is now, whatever is written later.
 	View(repo string) (View, error)
+}
+
+// Step is an entry with what Store.Publish needs for it.
+type Step struct {
+	State   *pb.State
+	Entry   *pb.Entry
+	Checked []Checked
 }
 
 // View is a snapshot of one repository, for one goroutine at a time.
@@ -110,6 +120,9 @@ type View interface {
 	// the pack, or in earlier: the accepted push before this one in the run or
 	// entry, and so on back. Nil if there is none.
 	Check(push *pb.Push, pack []byte, earlier Checked) (Checked, error)
+	// Unpack is Check for a push that a majority has accepted, whose inline pack matches its hash. It applies none of the
+	// rules again. It still hashes each object, and fails unless all that they refer to is published, in the pack, or in earlier.
+	Unpack(push *pb.Push, pack []byte, earlier Checked) (Checked, error)
 	// CheckFork is Check for a fork's creation or a replacement. It sees what Peers.Inherit or Peers.Adopt has stored for meta's storage id.
 	CheckFork(push *pb.Push, meta *pb.Meta) (Checked, error)
 	// Foreign returns what a checked push would find missing if the repository did not store what

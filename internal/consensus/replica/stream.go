@@ -27,6 +27,8 @@ type offer struct {
 	committed bool
 	// failedDiverged is set once the replica has diverged and failed at the entry, until it is asked again.
 	failedDiverged bool
+	// needsRun is set once a span has failed at the entry.
+	needsRun bool
 	// asker is the coordinator that awaits an acknowledgement, if one does.
 	asker request
 	// checked is set once the replica's own runs have given the winning votes.
@@ -325,16 +327,26 @@ func (w *entryWrite) endPublish(err error) {
 		p.entryFailed("publish", o, err)
 		return
 	}
-	p.acknowledge(o.takeAsker(), true)
-	p.discard(o)
-	p.dropRunsOf(w.entry)
+	p.retire(o)
 	p.setRow(&pb.Row{State: w.next, Diverged: p.row.Diverged})
 	p.checkIfPurged()
 }
 
+// retire ends an offer that has been published, and the runs that are of no more use.
+func (p *repo) retire(o *offer) {
+	p.acknowledge(o.takeAsker(), true)
+	p.discard(o)
+	for _, v := range o.Entry.Pushes {
+		if n := p.runs[string(v.Push.Id)]; n != nil && !n.started {
+			n.published = true
+		}
+	}
+	p.dropRunsOf(o.Entry)
+}
+
 func (p *repo) dropRunsOf(e *pb.Entry) {
 	for _, v := range e.Pushes {
-		if n := p.runs[string(v.Push.Id)]; n != nil && n.verdicts != nil {
+		if n := p.runs[string(v.Push.Id)]; n != nil && (n.verdicts != nil || n.published) {
 			p.dropRun(n)
 		}
 	}

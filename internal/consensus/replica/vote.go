@@ -33,6 +33,8 @@ type run struct {
 	// started is set once the replica has reached the position, and verdicts once it has ended.
 	started  bool
 	verdicts []verdict
+	// published is set if an entry with one of its pushes came before it could start. The others have then decided the ballot.
+	published bool
 	// trial and decided are the task's, until it is done.
 	trial   trial
 	decided []verdict
@@ -76,15 +78,27 @@ func (p *repo) vote(req request, asked *pb.Run) {
 	}
 	p.holdRun(n.bytes)
 	p.watch()
-	p.await(waiter{position: asked.Position, evenDiverged: needsNoData(asked.Pushes), done: func(reached bool) {
-		if reached {
-			p.afterDonor(asked.Pushes[0], func() { p.start(n) })
-		} else {
+	p.startAt(asked.Position, n)
+}
+
+// startAt starts a run once the replica has reached a position, and is on the live stream. A replica that is catching up
+// holds seconds of ballots that the others have long decided. If it ran those too, it would gain no more than a live replica can.
+func (p *repo) startAt(position uint64, n *run) {
+	p.await(waiter{position: position, evenDiverged: needsNoData(n.Pushes), done: func(reached bool) {
+		switch {
+		case !reached || n.published:
 			p.dropRun(n)
 			p.replica.abstain(n.asker)
+		case p.lags():
+			p.startAt(p.known.Position, n)
+		default:
+			p.afterDonor(n.Pushes[0], func() { p.start(n) })
 		}
 	}})
 }
+
+// lags reports whether the replica is further behind than the live stream is, and has the next entry to go on with.
+func (p *repo) lags() bool { return p.known.GetPosition() > p.published()+liveLag && !p.stale() }
 
 // revokedAmong returns the first of some credentials that this node knows to be revoked, or nil (rule 27).
 // Nodes hear of a revocation at different times, so this is a reason to give no vote, and never part of one.

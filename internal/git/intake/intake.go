@@ -40,6 +40,8 @@ type Repo struct {
 	Foreign Foreign
 
 	mask *mask
+	// span is set if the pushes need no judging.
+	span *Span
 }
 
 // Check takes in a push with its inline pack, which may be empty and is kept.
@@ -60,7 +62,7 @@ func (r Repo) checkInTurn(push *pb.Push, data []byte, earlier *Checked) (_ *Chec
 	c.bytes = len(data)
 	j := newJob(context.Background(), &c.before)
 	defer j.free()
-	j.into = c
+	j.into, j.span = c, r.span
 	if err := j.start(push.GetRules(), data); err != nil {
 		return nil, err
 	}
@@ -87,6 +89,9 @@ func (j *job) start(rules *pb.Rules, data []byte) (err error) {
 	j.limits, err = limitsOf(rules, len(data))
 	if err != nil {
 		return err
+	}
+	if j.span != nil {
+		j.limits.lenient, j.limits.guardsReaders = true, false
 	}
 	j.format = j.source.ObjectFormat
 	return j.scan(data)

@@ -245,8 +245,9 @@ func (w *worker) patch(i int32, result, from *base) error {
 
 // check hashes and checks the object of an item, which is a delta to from unless that is nil.
 func (w *worker) check(i int32, object, from *base) (err error) {
-	object.id, err = w.format.Hash(object.kind, object.Data)
-	if err != nil {
+	if w.span != nil {
+		object.id = w.span.hasher.Hash(object.kind, object.Data)
+	} else if object.id, err = w.format.Hash(object.kind, object.Data); err != nil {
 		return err
 	}
 	var sound []byte

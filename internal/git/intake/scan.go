@@ -67,6 +67,8 @@ type job struct {
 	// into, unless nil, is given each object, after its base. Only the worker solo then runs.
 	into *Checked
 	solo worker
+	// span is set if a majority has accepted the pack.
+	span *Span
 	// own holds the objects that must come from the pack, though the repository has them.
 	own map[git.ID]bool
 	// comparedBytes is the work that sameAsStored has done.
@@ -151,6 +153,9 @@ func (j *job) scan(data []byte) (err error) {
 		return overLimit("the number of objects", j.limits.objects, "max_objects")
 	}
 	j.data = data[:len(data)-j.format.Size()]
+	if j.span != nil { // The pack has matched a stronger hash.
+		return j.scanEntries(int(count))
+	}
 	if len(data) < parallelAboveBytes {
 		return cmp.Or(j.checksum(data), j.scanEntries(int(count)))
 	}

@@ -23,7 +23,7 @@ var errComparedEnough = errors.New("the comparisons have used up their share of 
 // and it stops comparing once it has done work in proportion to the pack's size.
 func (j *job) sameAsStored(id git.ID, load func(meter) (pack.Loaded, error)) (bool, error) {
 	allowed := min(j.limits.expandedBytes, comparedBaseBytes+comparedRatio*uint64(len(j.data)))
-	if stored, err := j.source.Has(id); !stored || j.comparedBytes > allowed {
+	if stored, err := j.source.Has(id); !stored || j.comparedBytes > allowed || j.span != nil {
 		return stored, err
 	}
 	source := *j.source

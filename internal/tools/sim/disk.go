@@ -303,15 +303,23 @@ func (d *disk) takeIn(r *repo, s *stored, e *pb.Entry, checks []replica.Checked)
 }
 
 func (d *disk) Publish(name string, state *pb.State, e *pb.Entry, checks []replica.Checked) error {
+	return d.PublishAll(name, []replica.Step{{State: state, Entry: e, Checked: checks}})
+}
+
+func (d *disk) PublishAll(name string, steps []replica.Step) error {
 	return d.writeRepo("publish", name, false, func(r *repo, s *stored) error {
-		brought, _, packs, err := d.takeIn(r, s, e, checks)
-		if err != nil {
-			return err
+		d.counts["writes that publish"]++
+		for _, step := range steps {
+			e := step.Entry
+			brought, _, packs, err := d.takeIn(r, s, e, step.Checked)
+			if err != nil {
+				return err
+			}
+			s.setState(step.State)
+			s.setStorageID(s.storageID(), s.objects().plus(brought))
+			s.refs, s.entries, s.packs = d.objects.set(s.refs, protocol.RefsSetBy(e)), append(slices.Clip(s.entries), e), slices.Concat(s.packs, packs)
+			r.checkPublished(d.name, s)
 		}
-		s.setState(state)
-		s.setStorageID(s.storageID(), s.objects().plus(brought))
-		s.refs, s.entries, s.packs = d.objects.set(s.refs, protocol.RefsSetBy(e)), append(slices.Clip(s.entries), e), slices.Concat(s.packs, packs)
-		r.checkPublished(d.name, s)
 		return nil
 	})
 }

@@ -77,7 +77,7 @@ var mutants = []mutant{
 	{"rule 13 takes no snapshot when behind", "consensus/replica/repair.go", "p.repair.needSnapshot = p.published() == after", "p.fruitless(source, sources)"},
 	{"rule 5 ignores names of two parts", "protocol/conflict.go", "slashes > 1", "slashes > 2"},
 	{"rule 13 never clears a suspicion", "consensus/replica/diverged.go", "p.clear(checked, done)", "_ = checked; done()"},
-	{"rule 13 has no diverged replica vote on a purge", "consensus/replica/vote.go", "evenDiverged: needsNoData(asked.Pushes), ", ""},
+	{"rule 13 has no diverged replica vote on a purge", "consensus/replica/vote.go", "evenDiverged: needsNoData(n.Pushes), ", ""},
 	{"rule 13 has a diverged replica vote on anything", "consensus/replica/destroy.go", "{ return !isDestructive(push) }", "{ return false }"},
 	{"rule 13 has no diverged replica finish its entry", "consensus/replica/destroy.go", "|| bytes.Equal(", "|| false && bytes.Equal("},
 	{"rule 13 lets an entry hold up a purge", "consensus/router/push.go", "p.clearWay()", ""},
@@ -195,7 +195,7 @@ func (m mutant) apply(t *testing.T) (path, text string) {
 }
 
 func TestEveryMutantApplies(t *testing.T) {
-	for _, m := range slices.Concat(mutants, restartMutants, refillMutants, progressMutants, lateMutants) {
+	for _, m := range slices.Concat(mutants, restartMutants, refillMutants, progressMutants, spanMutants, lateMutants) {
 		t.Run(m.name, func(t *testing.T) { m.apply(t) })
 	}
 }
@@ -221,12 +221,13 @@ func TestMutants(t *testing.T) {
 	require.True(t, t.Run("and those of renames", TestScenariosOfRenames))
 	require.True(t, t.Run("and those of a failover", TestScenariosOfAFailover))
 	require.True(t, t.Run("and those of far landings", TestScenariosOfFarLandings))
+	require.True(t, t.Run("and those of spans", TestScenariosOfSpans))
 	require.True(t, t.Run("and those of late writes", TestScenariosOfLateWrites))
 	assertions, err := filepath.Abs("../../protocol/assert.go")
 	require.NoError(t, err)
 	noAssertions := filepath.Join(t.TempDir(), "assert.go")
 	require.NoError(t, os.WriteFile(noAssertions, []byte("package protocol\nfunc Assert(bool, string) {}\n"), 0o600))
-	for _, m := range slices.Concat(mutants, restartMutants, refillMutants, progressMutants, lateMutants) {
+	for _, m := range slices.Concat(mutants, restartMutants, refillMutants, progressMutants, spanMutants, lateMutants) {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
 			original, source := m.apply(t)

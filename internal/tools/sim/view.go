@@ -196,7 +196,12 @@ type checked struct {
 
 func (view) Expect([]*pb.Push, [][]byte) {}
 
-func (v view) Check(push *pb.Push, pack []byte, earlier replica.Checked) (_ replica.Checked, err error) {
+func (v view) Check(push *pb.Push, pack []byte, earlier replica.Checked) (replica.Checked, error) {
+	v.w.counts["pushes judged"]++
+	return v.Unpack(push, pack, earlier)
+}
+
+func (v view) Unpack(push *pb.Push, pack []byte, earlier replica.Checked) (_ replica.Checked, err error) {
 	if !v.w.quick && v.w.chance(0.3) { // Meanwhile the disk moves on.
 		v.w.sleep(v.w.between(50*time.Microsecond, 5*time.Millisecond))
 	}
