@@ -82,7 +82,9 @@ func (c Cluster) Submit(ctx context.Context, from *sender.Sender, repo string, p
 			push.Credentials = credentials
 		}
 		answer := c.commit(r, repo, push, pack)
-		if !errors.Is(answer.Err, router.ErrRevoked) || credentials == nil || checks == maxRightsChecks {
+		// A purge that may have begun keeps that answer. To check its rights again could turn it into a refusal.
+		revoked := answer.Status == router.Refused && errors.Is(answer.Err, router.ErrRevoked)
+		if !revoked || credentials == nil || checks == maxRightsChecks {
 			return answer
 		}
 		offloop.Run(func() { time.Sleep(RightsHoldFor) }) // An SSH key that has only gained a right then passes.

@@ -139,11 +139,23 @@ func (c *cluster) readMap(ctx context.Context) {
 	}
 }
 
-// followLosses has the notes renewed whenever control has lost data.
-func (c *cluster) followLosses(ctx context.Context) {
-	var seen uint64
-	for c.control.Await(ctx, func(view *clustermap.View) bool { return lossIn(view) != seen }) == nil {
-		seen = c.Loss()
+// notesEnded changes whenever the map shows that more of a node's notes are no longer believed.
+type notesEnded struct{ loss, voids uint64 }
+
+func notesEndedIn(view *clustermap.View, node string) notesEnded {
+	ended := notesEnded{loss: lossIn(view)}
+	for _, void := range view.Node(node).GetVoids() {
+		ended.voids += void.Count
+	}
+	return ended
+}
+
+// renewNotes has the notes renewed whenever control has lost data, or shows a Void of this node's. The map may show that only after
+// the member has died again and been declared with the earlier count. That note excuses nobody, and nothing else would replace it.
+func (c *cluster) renewNotes(ctx context.Context) {
+	var seen notesEnded
+	for c.control.Await(ctx, func(view *clustermap.View) bool { return notesEndedIn(view, c.cfg.Name) != seen }) == nil {
+		seen = notesEndedIn(c.control.View(), c.cfg.Name)
 		c.withRecovery((*recovery.Recovery).Review)
 	}
 }

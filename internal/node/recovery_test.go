@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/config"
+	"quorate/internal/control/clustermap"
+	"quorate/internal/protocol/pb"
 )
 
 func TestARecoveringControlShowsOnlyTheVoidsSinceItsLoss(t *testing.T) {
@@ -18,4 +20,20 @@ func TestARecoveringControlShowsOnlyTheVoidsSinceItsLoss(t *testing.T) {
 	require.Equal(t, []bool{false, false, true}, knows())
 	c.mapIsCurrent.Store(true)
 	require.Equal(t, []bool{true, true, true}, knows())
+}
+
+func TestOnlyItsOwnVoidsHaveANodeRenewItsNotes(t *testing.T) {
+	view, version := new(clustermap.View), uint64(0)
+	renews := func(node string, voids ...*pb.Void) bool {
+		before := notesEndedIn(view, "self")
+		version++
+		view, _ = view.With([]*clustermap.Row{{
+			Key: clustermap.NodeRows + node, Version: version, Node: &clustermap.Node{Voids: voids},
+		}})
+		return notesEndedIn(view, "self") != before
+	}
+	require.False(t, renews("self"))
+	require.True(t, renews("self", &pb.Void{Disk: 1, Count: 1}))
+	require.True(t, renews("self", &pb.Void{Disk: 1, Count: 1}, &pb.Void{Disk: 2, Count: 1}))
+	require.False(t, renews("other", &pb.Void{Disk: 1, Count: 1}))
 }

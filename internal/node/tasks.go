@@ -44,7 +44,7 @@ func (n *node) doTasks(ctx context.Context, set *roles.Set, moved *batch[*pb.Con
 	tasks.Go(func() { n.mapChanged.drain(ctx, set.MapChanged) })
 	tasks.Go(func() { n.keepTelling(ctx, moved) })
 	tasks.Go(func() { n.cluster.readMap(ctx) })
-	tasks.Go(func() { n.cluster.followLosses(ctx) })
+	tasks.Go(func() { n.cluster.renewNotes(ctx) })
 	tasks.Go(func() { n.cluster.keepRecordingWaivers(ctx) })
 	tasks.Go(func() { n.cluster.keepVoiding(ctx) })
 	tasks.Go(func() { n.clock.Follow(ctx, n.control, n.cfg.Name, inspect.NewClient(peers).Tables) })

@@ -31,6 +31,17 @@ func MakesFork(push *pb.Push) bool {
 	return CreatesWithRefs(push) && IsFork(push.Meta) && (push.Replace == nil || IsVerbatim(push))
 }
 
+// SourceOfObjects returns the parent or the stage that has the objects of a push to repo, or "", and the position at which the gateway read it.
+func SourceOfObjects(repo string, push *pb.Push) (donor string, position uint64) {
+	switch {
+	case push.Staging != nil:
+		return StageOf(repo), push.Staging.Position
+	case MakesFork(push):
+		return push.Meta.ForkOf, push.Meta.ForkPosition
+	}
+	return "", 0
+}
+
 // CreatesWithRefs reports whether a push needs objects on a storage id that is not published yet.
 func CreatesWithRefs(push *pb.Push) bool { return push.Op == pb.Op_OP_CREATE && len(push.Updates) > 0 }
 

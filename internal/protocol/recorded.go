@@ -32,5 +32,10 @@ func Discards(c *pb.Config, recorded *pb.Recorded) bool {
 
 // PrecedesReopening reports whether an entry was last recorded before the group's reopening, and so has not committed since.
 func PrecedesReopening(c *pb.Config, recorded *pb.Recorded) bool {
-	return recorded.Epoch.GetVersion() < c.GetReopening().GetVersion()
+	return EndedByReopening(c, recorded.Epoch)
+}
+
+// EndedByReopening reports whether an epoch began before the group's reopening.
+func EndedByReopening(c *pb.Config, epoch *pb.Epoch) bool {
+	return epoch.GetVersion() < c.GetReopening().GetVersion()
 }

@@ -31,8 +31,9 @@ type ballot struct {
 	cast     []castVote
 	// objectSource is a node that has objects which others found missing.
 	objectSource string
-	// packless lists the replicas that could not get a staged pack, and unindexed those that are not ready for a landing.
-	packless, unindexed []protocol.Peer
+	// packless lists the replicas that could not get a staged pack, unindexed those that are not ready for a landing,
+	// and forgetful those whose history is too short.
+	packless, unindexed, forgetful []protocol.Peer
 	// crowded is set once a replica has had no memory for the run.
 	crowded bool
 	// winner is set once a majority agrees, or the own replica's vote is proposed for another to confirm.
@@ -87,7 +88,7 @@ func (b *ballot) question(string) protocol.Body {
 		packs  [1][]byte
 	}{run: pb.Run{Position: b.repo.state.Position, Id: b.repo.state.Id, ObjectSource: b.objectSource, MayDefer: b.mayDefer()}}
 	all.body.Run, all.run.Pushes, all.run.Packs = &all.run, all.pushes[:0], all.packs[:0]
-	all.run.Credentials = b.credentials()
+	all.run.Credentials, all.run.DonorFallsShort = b.credentials(), b.donorFallsShort()
 	for _, p := range b.pushes {
 		all.run.Pushes, all.run.Packs = append(all.run.Pushes, p.Push), append(all.run.Packs, p.pack)
 	}
@@ -109,6 +110,9 @@ func (b *ballot) heard(from protocol.Peer, m *pb.Message) bool {
 		b.lacksPack(from)
 	}
 	if ids := m.GetRefusal().GetUnindexed(); ids != nil && b.lacksIndex(from, ids) {
+		return true
+	}
+	if ids := m.GetRefusal().GetUnjudged(); ids != nil && b.lacksHistory(from, ids) {
 		return true
 	}
 	if revoked := m.GetRefusal().GetRevoked(); revoked != nil {

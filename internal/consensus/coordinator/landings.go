@@ -4,7 +4,6 @@ package coordinator
 // This file keeps a chain short, and takes out of it a landing that would hold up the others.
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -60,32 +59,10 @@ func (b *ballot) lacksIndex(replica protocol.Peer, ids [][]byte) (ended bool) {
 	if !slices.Contains(b.unindexed, replica) {
 		b.unindexed = append(b.unindexed, replica)
 	}
-	mayVote := func(m *pb.Member) bool {
-		return !protocol.IsAmong(m, b.unindexed) && r.env.UpFor(m.Node) > 0 && r.env.Health(m.Node) != protocol.Overdue
-	}
 	hasTime := b.poll.deadline.Sub(r.env.Now()) > minBallot/2
-	if r.phase != settled || protocol.HasMajority(r.term.config, mayVote) && hasTime {
+	if r.phase != settled || b.mayDoWithout(b.unindexed) && hasTime {
 		return false
 	}
-	b.poll.close()
-	r.turns.again(b.pushes)
-	for _, p := range b.pushes {
-		if slices.ContainsFunc(ids, func(id []byte) bool { return bytes.Equal(id, p.Id) }) {
-			r.deferPush(p)
-		}
-	}
-	r.proceed()
+	b.yield(ids, func(p *push) { r.deferPush(p, r.env.Now().Add(deferGap+protocol.TimeoutOf(p.Push))) })
 	return true
-}
-
-// deferPush has a push that is in no ballot leave its queues, and join them again later. A push leaves only once, so a copy joins.
-func (r *repo) deferPush(p *push) {
-	again := &push{Push: p.Push, pack: p.pack, asker: p.asker, bytes: p.bytes, deferredAt: cmp.Or(p.deferredAt, r.env.Now())}
-	r.pending[string(p.Id)] = again
-	r.turns.leave(p)
-	r.env.After(deferGap, func() {
-		r.coordinator.arrivals++
-		again.arrival, again.deadline = r.coordinator.arrivals, r.env.Now().Add(protocol.TimeoutOf(p.Push))
-		r.enqueue(again)
-	})
 }

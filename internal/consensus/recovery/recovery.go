@@ -87,7 +87,7 @@ type Cluster interface {
 	IsConfirmed() bool
 	// Recovered says that the disk has got back whatever it may have lost.
 	Recovered()
-	// Voids returns the count in a node's Void for a disk.
+	// Voids returns the count in a node's Void for a disk. A review follows when one of this node's changes.
 	Voids(node string, disk uint64) uint64
 	// Loss names the loss of data from which control is recovering, or is zero. A review follows when it changes.
 	Loss() uint64

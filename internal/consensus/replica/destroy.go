@@ -29,9 +29,10 @@ type obstacle struct {
 	since, purgeWaitsAt time.Time
 }
 
-// hearOfPurge runs the purge first. Nothing may be given up for one that names another generation, or repeats a key.
+// hearOfPurge runs the purge first. Nothing may be given up for one that names another generation, repeats a key,
+// or comes by a token that has been revoked (rule 27).
 func (p *repo) hearOfPurge(purge *pb.Push) {
-	if purge.GetOp() != pb.Op_OP_PURGE {
+	if purge.GetOp() != pb.Op_OP_PURGE || p.replica.revokedAmong(purge.Credentials) != nil {
 		return
 	}
 	t := p.trial([]*pb.Push{purge})

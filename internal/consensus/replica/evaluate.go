@@ -38,6 +38,12 @@ type unindexed [][]byte
 func (unindexed) Error() string { return git.ErrUnindexed.Error() }
 func (unindexed) Unwrap() error { return git.ErrUnindexed }
 
+// unjudged has the ids of the pushes for which the replica's history is too short.
+type unjudged [][]byte
+
+func (unjudged) Error() string { return ErrShortHistory.Error() }
+func (unjudged) Unwrap() error { return ErrShortHistory }
+
 // evaluator decides pushes one after another. What it decides depends only on
 // them and on the repository's logical content, so sound replicas agree.
 type evaluator struct {
@@ -61,6 +67,7 @@ func evaluate(view View, repo string, pushes []*pb.Push, packs [][]byte, won []*
 		view.Expect(pushes, packs)
 	}
 	var deferred unindexed
+	var beyondHistory unjudged
 	for i, push := range pushes {
 		v := &verdicts[i]
 		v.meta = e.meta
@@ -73,6 +80,9 @@ func evaluate(view View, repo string, pushes []*pb.Push, packs [][]byte, won []*
 		}
 		if errors.Is(err, git.ErrUnindexed) {
 			deferred = append(deferred, push.Id)
+			continue
+		} else if errors.Is(err, ErrShortHistory) {
+			beyondHistory = append(beyondHistory, push.Id)
 			continue
 		}
 		if rejection, ok := errors.AsType[*git.Rejection](err); ok {
@@ -95,7 +105,9 @@ func evaluate(view View, repo string, pushes []*pb.Push, packs [][]byte, won []*
 		}
 		v.Push, v.Outcome, v.Vote = push, outcome, protocol.VoteOn(repo, e.meta.GetGeneration(), push, outcome)
 	}
-	if deferred != nil {
+	if beyondHistory != nil {
+		return nil, beyondHistory
+	} else if deferred != nil {
 		return nil, deferred
 	}
 	return verdicts, nil

@@ -13,16 +13,22 @@ import (
 // This file is rules 19 and 21. A fork is a repository of its own, made by one entry that holds all its first references.
 // Only its objects come from its parent, on each node apart. A replacement takes its objects from a stage in the same way.
 
-// afterDonor calls start once the parent or the stage that has a push's objects has come as far
-// as the push says, or will not soon. For any other push it calls start at once.
-func (p *repo) afterDonor(push *pb.Push, start func()) {
-	switch {
-	case push.Staging != nil:
-		p.replica.Await(protocol.StageOf(p.name), push.Staging.Position, func(bool) { start() })
-	case protocol.MakesFork(push):
-		p.replica.Await(push.Meta.ForkOf, push.Meta.ForkPosition, func(bool) { start() })
-	default:
-		start()
+// startAfterDonor starts a run once the parent or the stage that has its push's objects has come as far
+// as the push says, or will not soon. It starts any other run at once.
+func (p *repo) startAfterDonor(n *run) {
+	donor, position := protocol.SourceOfObjects(p.name, n.Pushes[0])
+	if donor == "" || n.asker.GetRun().DonorFallsShort {
+		p.start(n)
+		return
+	}
+	n.awaitsDonor = true
+	p.replica.Await(donor, position, func(bool) { p.stopAwaitingDonor(n) })
+}
+
+func (p *repo) stopAwaitingDonor(n *run) {
+	if n.awaitsDonor {
+		n.awaitsDonor = false
+		p.start(n)
 	}
 }
 

@@ -148,6 +148,12 @@ func (p *repo) settle(req request) {
 		answer()
 		return
 	}
+	// The write may be publishing that entry, on a word from before the reopening. Outside a reopening the coordinator would
+	// adopt the entry, and all would agree. Here it would put a reset at the same position (rule 17).
+	if p.busy && protocol.PrecedesReopening(p.replica.Map.Config(p.group.id), p.row.Recorded) {
+		p.replica.abstain(req)
+		return
+	}
 	look(p, func(v View) ([][]byte, error) { return packsOf(v, settled.Row.Recorded.Entry) }, func(packs [][]byte, _ error) {
 		settled.Packs = packs
 		answer()

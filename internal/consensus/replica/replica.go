@@ -187,7 +187,8 @@ func (p *repo) receive(req request) {
 	case *pb.Message_Pull:
 		p.servePull(req, body.Pull)
 	case *pb.Message_Publish:
-		if p.replica.believes(req) {
+		// A survivor may itself have coordinated the lost lineage. Its late word would publish an entry that the operator has discarded.
+		if p.replica.believes(req) && !protocol.EndedByReopening(p.replica.Map.Config(req.Group), req.Epoch) {
 			p.learn(body.Publish.Position, body.Publish.Id, req.from.Node)
 		}
 	case *pb.Message_PurgeWaits:

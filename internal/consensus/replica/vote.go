@@ -35,6 +35,8 @@ type run struct {
 	verdicts []verdict
 	// published is set if an entry with one of its pushes came before it could start. The others have then decided the ballot.
 	published bool
+	// awaitsDonor is set while only a parent or a stage keeps it from starting.
+	awaitsDonor bool
 	// trial and decided are the task's, until it is done.
 	trial   trial
 	decided []verdict
@@ -55,6 +57,8 @@ func (p *repo) vote(req request, asked *pb.Run) {
 		same.asker = req
 		if same.started {
 			p.reportRunning(req)
+		} else if asked.DonorFallsShort {
+			p.stopAwaitingDonor(same)
 		}
 		return
 	}
@@ -92,7 +96,7 @@ func (p *repo) startAt(position uint64, n *run) {
 		case p.lags():
 			p.startAt(p.known.Position, n)
 		default:
-			p.afterDonor(n.Pushes[0], func() { p.start(n) })
+			p.startAfterDonor(n)
 		}
 	}})
 }
@@ -134,7 +138,10 @@ func (n *run) done(err error) {
 	}
 	p.dropRun(n)
 	p.trialFailed(err)
+	beyondHistory, isBeyond := errors.AsType[unjudged](err)
 	switch deferred, isDeferred := errors.AsType[unindexed](err); {
+	case isBeyond:
+		p.replica.answer(n.asker, &pb.Message_Refusal{Refusal: &pb.Refusal{Why: pb.Why_ABSTAIN, Unjudged: beyondHistory}})
 	case isDeferred:
 		p.group.longRunAt = p.env.Now() // Past its deadline, a push outlives only one change of coordinator.
 		p.replica.answer(n.asker, &pb.Message_Refusal{Refusal: &pb.Refusal{Why: pb.Why_ABSTAIN, Unindexed: deferred}})

@@ -22,7 +22,7 @@ func (p *pendingPush) clearWay() {
 	p.done = func(answer Answer) {
 		answered = true
 		if told && answer.Status == Refused { // They may have given up objects for it, so it has begun.
-			answer.Status, answer.Err = Unknown, fmt.Errorf("the purge may have begun, and must be sent again: %w", answer.Err)
+			answer.Status, answer.Err = Unknown, fmt.Errorf("the purge may have begun, and an admin must send it again: %w", answer.Err)
 		}
 		done(answer)
 	}
@@ -32,7 +32,9 @@ func (p *pendingPush) clearWay() {
 			return
 		}
 		told = true
-		m := c.message(pb.Role_REPLICA, p.repo, &pb.Message_PurgeWaits{PurgeWaits: protocol.WithID(p.push, nil, p.began)})
+		purge := protocol.WithID(p.push, nil, p.began)
+		purge.Credentials = p.push.Credentials
+		m := c.message(pb.Role_REPLICA, p.repo, &pb.Message_PurgeWaits{PurgeWaits: purge})
 		for _, node := range protocol.NodesOf(c.cluster.Config(p.group.id)) {
 			c.env.Send(node, m)
 		}

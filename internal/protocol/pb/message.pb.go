@@ -1082,7 +1082,9 @@ type Refusal struct {
 	// With RUNNING: what the replica is running is entries that it has missed.
 	CatchingUp bool `protobuf:"varint,8,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
 	// With REVOKED, in a replica's answer: which of the credentials.
-	Revoked       *Credential `protobuf:"bytes,9,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	Revoked *Credential `protobuf:"bytes,9,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	// With ABSTAIN, the ids of a run's pushes that the replica cannot judge, as its history is too short.
+	Unjudged      [][]byte `protobuf:"bytes,15,rep,name=unjudged,proto3" json:"unjudged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1176,6 +1178,13 @@ func (x *Refusal) GetCatchingUp() bool {
 func (x *Refusal) GetRevoked() *Credential {
 	if x != nil {
 		return x.Revoked
+	}
+	return nil
+}
+
+func (x *Refusal) GetUnjudged() [][]byte {
+	if x != nil {
+		return x.Unjudged
 	}
 	return nil
 }
@@ -1567,9 +1576,11 @@ type Run struct {
 	// The replica may abstain from landings for which its index is not ready, and name them.
 	MayDefer bool `protobuf:"varint,6,opt,name=may_defer,json=mayDefer,proto3" json:"may_defer,omitempty"`
 	// Those of the pushes. A replica gives no vote if it knows that one has been revoked.
-	Credentials   []*Credential `protobuf:"bytes,7,rep,name=credentials,proto3" json:"credentials,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Credentials []*Credential `protobuf:"bytes,7,rep,name=credentials,proto3" json:"credentials,omitempty"`
+	// The parent or the stage has not committed the position that the push names, so no replica need wait for that.
+	DonorFallsShort bool `protobuf:"varint,15,opt,name=donor_falls_short,json=donorFallsShort,proto3" json:"donor_falls_short,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Run) Reset() {
@@ -1649,6 +1660,13 @@ func (x *Run) GetCredentials() []*Credential {
 		return x.Credentials
 	}
 	return nil
+}
+
+func (x *Run) GetDonorFallsShort() bool {
+	if x != nil {
+		return x.DonorFallsShort
+	}
+	return false
 }
 
 type Vote struct {
@@ -5221,7 +5239,7 @@ const file_internal_protocol_pb_message_proto_rawDesc = "" +
 	"\x06untold\x18l \x01(\v2\x18.quorate.protocol.UntoldH\x00R\x06untold\x123\n" +
 	"\x06silent\x18\x8e\x01 \x01(\v2\x18.quorate.protocol.MemberH\x00R\x06silent\x12\x15\n" +
 	"\x05quiet\x18\xa0\x01 \x01(\bR\x05quietB\x06\n" +
-	"\x04body\"\xc7\x02\n" +
+	"\x04body\"\xe3\x02\n" +
 	"\aRefusal\x12'\n" +
 	"\x03why\x18\x01 \x01(\x0e2\x15.quorate.protocol.WhyR\x03why\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x120\n" +
@@ -5232,7 +5250,8 @@ const file_internal_protocol_pb_message_proto_rawDesc = "" +
 	"\arunning\x18\a \x01(\bR\arunning\x12\x1f\n" +
 	"\vcatching_up\x18\b \x01(\bR\n" +
 	"catchingUp\x126\n" +
-	"\arevoked\x18\t \x01(\v2\x1c.quorate.protocol.CredentialR\arevoked\"\"\n" +
+	"\arevoked\x18\t \x01(\v2\x1c.quorate.protocol.CredentialR\arevoked\x12\x1a\n" +
+	"\bunjudged\x18\x0f \x03(\fR\bunjudged\"\"\n" +
 	"\x04Done\x12\x1a\n" +
 	"\bexcluded\x18\x01 \x03(\tR\bexcluded\"p\n" +
 	"\x05Probe\x12\x1f\n" +
@@ -5266,7 +5285,7 @@ const file_internal_protocol_pb_message_proto_rawDesc = "" +
 	"\aoutcome\x18\x01 \x01(\v2\x19.quorate.protocol.OutcomeR\aoutcome\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x125\n" +
 	"\aholders\x18\x0f \x03(\v2\x1b.quorate.protocol.WatermarkR\aholders\x12\x14\n" +
-	"\x05shown\x18\x1e \x01(\x04R\x05shown\"\xf9\x01\n" +
+	"\x05shown\x18\x1e \x01(\x04R\x05shown\"\xa5\x02\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12.\n" +
@@ -5274,7 +5293,8 @@ const file_internal_protocol_pb_message_proto_rawDesc = "" +
 	"\x05packs\x18\x04 \x03(\fR\x05packs\x12#\n" +
 	"\robject_source\x18\x05 \x01(\tR\fobjectSource\x12\x1b\n" +
 	"\tmay_defer\x18\x06 \x01(\bR\bmayDefer\x12>\n" +
-	"\vcredentials\x18\a \x03(\v2\x1c.quorate.protocol.CredentialR\vcredentials\"I\n" +
+	"\vcredentials\x18\a \x03(\v2\x1c.quorate.protocol.CredentialR\vcredentials\x12*\n" +
+	"\x11donor_falls_short\x18\x0f \x01(\bR\x0fdonorFallsShort\"I\n" +
 	"\x04Vote\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12-\n" +
 	"\x05votes\x18\x02 \x03(\v2\x17.quorate.protocol.VotedR\x05votes\"U\n" +

@@ -701,6 +701,8 @@ func (m *Refusal) ReadFields(r *protoread.Reader) {
 			outer := r.Enter()
 			m.Revoked.ReadFields(r)
 			r.Leave(outer)
+		case 15:
+			m.Unjudged = append(protoread.Room(r, m.Unjudged), r.Bytes())
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -888,6 +890,8 @@ func (m *Run) ReadFields(r *protoread.Reader) {
 			outer := r.Enter()
 			item.ReadFields(r)
 			r.Leave(outer)
+		case 15:
+			m.DonorFallsShort = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

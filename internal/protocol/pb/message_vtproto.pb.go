@@ -498,6 +498,15 @@ func (m *Refusal) CloneVT() *Refusal {
 		}
 		r.Unindexed = tmpContainer
 	}
+	if rhs := m.Unjudged; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.Unjudged = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -642,6 +651,7 @@ func (m *Run) CloneVT() *Run {
 	r.Position = m.Position
 	r.ObjectSource = m.ObjectSource
 	r.MayDefer = m.MayDefer
+	r.DonorFallsShort = m.DonorFallsShort
 	if rhs := m.Id; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3412,6 +3422,15 @@ func (this *Refusal) EqualVT(that *Refusal) bool {
 	if !this.Revoked.EqualVT(that.Revoked) {
 		return false
 	}
+	if len(this.Unjudged) != len(that.Unjudged) {
+		return false
+	}
+	for i, vx := range this.Unjudged {
+		vy := that.Unjudged[i]
+		if string(vx) != string(vy) {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3662,6 +3681,9 @@ func (this *Run) EqualVT(that *Run) bool {
 				return false
 			}
 		}
+	}
+	if this.DonorFallsShort != that.DonorFallsShort {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -6928,6 +6950,15 @@ func (m *Refusal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Unjudged) > 0 {
+		for iNdEx := len(m.Unjudged) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Unjudged[iNdEx])
+			copy(dAtA[i:], m.Unjudged[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Unjudged[iNdEx])))
+			i--
+			dAtA[i] = 0x7a
+		}
+	}
 	if m.Revoked != nil {
 		size, err := m.Revoked.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -7374,6 +7405,16 @@ func (m *Run) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DonorFallsShort {
+		i--
+		if m.DonorFallsShort {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
 	}
 	if len(m.Credentials) > 0 {
 		for iNdEx := len(m.Credentials) - 1; iNdEx >= 0; iNdEx-- {
@@ -11566,6 +11607,12 @@ func (m *Refusal) SizeVT() (n int) {
 		l = m.Revoked.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.Unjudged) > 0 {
+		for _, b := range m.Unjudged {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -11737,6 +11784,9 @@ func (m *Run) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.DonorFallsShort {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n

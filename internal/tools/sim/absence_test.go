@@ -39,6 +39,7 @@ func TestScenariosOfAbsences(t *testing.T) {
 		{"nor does any note until control has been read", (*scene).voidInAnUnreadControl},
 		{"nor one from before control lost its data", (*scene).voidThatControlLost},
 		{"a note is renewed once control has lost its data", (*scene).restartBesideARebuiltControl},
+		{"and once the map shows a void from before it", (*scene).mapShowsAVoidLate},
 		{"a node that returns assumes that the member which it did without keeps a note", (*scene).returnsBesideAKeeper},
 		{"a note does not outlast its declarer's leaving", (*scene).declarerLeavesAndReturns},
 	})
@@ -358,6 +359,30 @@ func (s *scene) restartBesideARebuiltControl() {
 	s.withControl(3 * time.Second)
 	s.takesPush()
 	s.control.loss = 0
+	s.c.start()
+}
+
+// A voids its note about C, which then dies. A declares that with the count that its map still has.
+func (s *scene) mapShowsAVoidLate() {
+	s.create(s.a)
+	lies := &s.lies[s.a.index]
+	lies[s.c.index] = -1
+	s.changed()
+	s.wait(2 * time.Second)
+	lies[s.b.index], lies[s.c.index], s.control.down = -1, 0, 0
+	s.a.process.notice(s.b)
+	s.a.process.notice(s.c)
+	s.until(func() bool { return s.counts["notes voided"] > 0 })
+	lies[s.b.index], s.control.down = 0, 1
+	s.a.process.notice(s.b)
+	s.wait(moment)
+	s.c.process.kill()
+	s.wait(5 * time.Second)
+	require.Zero(s.t, cluster{s.a.process}.Voids(s.a.name, s.c.watermark().Disk))
+	s.control.resume()
+	s.withControl(3 * time.Second)
+	s.restartTogether(s.a)
+	s.needsNoOperator()
 	s.c.start()
 }
 

@@ -20,6 +20,8 @@ func (o *op) checkAnswer(a router.Answer) {
 	switch {
 	case o.void && o.entered == 0:
 	case a.Status == router.Unknown:
+		// A replica may have given up objects for a purge before its token was revoked, and the gateway cannot know (rule 13).
+		o.excused = o.excused || o.revoked && o.push.Op == pb.Op_OP_PURGE && errors.Is(a.Err, router.ErrRevoked)
 		o.failed("pushes unknown", a.Err.Error())
 	case a.Status == router.Refused && o.entered != 0:
 		o.w.failf("promise 5: %s was refused, but is in entry %d", o.name, o.entered)

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"time"
 
+	"quorate/internal/consensus/recovery"
 	"quorate/internal/consensus/witness"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
@@ -176,8 +178,11 @@ func (c *control) inform(p *process) {
 	}
 	p.after(c.w.between(most/100, most), func() {
 		if c.down == 0 {
+			voided := !maps.Equal(p.savedRecords[p.index].voids, c.records[p.index].voids)
 			p.savedRecords = c.records
-			p.learn(configs)
+			if p.learn(configs); voided && p.set != nil {
+				p.withRecovery((*recovery.Recovery).Review)
+			}
 		}
 	})
 }

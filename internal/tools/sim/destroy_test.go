@@ -125,10 +125,42 @@ func (s *scene) purgeFailsHalfway() {
 	s.c.start()
 }
 
+func purgeBy(token string) *pb.Push {
+	return &pb.Push{Op: pb.Op_OP_PURGE, Credentials: []*pb.Credential{{Names: []string{token}}}}
+}
+
+// revokeEverywhere ends the token of the last op.
+func (s *scene) revokeEverywhere(token string) {
+	s.knowsRevoked[token], s.open[len(s.open)-1].revoked = []string{s.a.name, s.b.name, s.c.name}, true
+}
+
+// A refusal would say that nothing has happened, while the replicas have given up an acknowledged push's objects.
+func (s *scene) purgeIsRevokedHalfway() {
+	s.loseTheLastPack()
+	answer := s.push(s.g1, purgeBy("token"))
+	s.until(func() bool { return s.counts["entries taken without their objects"] > 0 })
+	s.revokeEverywhere("token")
+	s.wait(15 * time.Second)
+	require.Equal(s.t, router.Unknown, answer.Status)
+	require.ErrorIs(s.t, answer.Err, router.ErrRevoked)
+	s.takesPurgeInTheEnd()
+}
+
+func (s *scene) revokedPurgeBehindALostPack() {
+	s.loseTheLastPack()
+	s.push(s.g1, purgeBy("token"))
+	s.revokeEverywhere("token")
+	s.keepsTheEntry()
+}
+
 // A purge that names another generation is a late retry, or was meant for another repository.
 func (s *scene) forbiddenPurgeBehindALostPack() {
 	s.loseTheLastPack()
 	s.push(s.g1, &pb.Push{Op: pb.Op_OP_PURGE, Generation: s.r.head().Meta.Generation + 1})
+	s.keepsTheEntry()
+}
+
+func (s *scene) keepsTheEntry() {
 	s.wait(30 * time.Second)
 	for _, node := range []*machine{s.a, s.b, s.c} {
 		require.False(s.t, node.disk.copyOf(s.r.name).row.Diverged, "%s has given up the entry's objects", node.name)

@@ -22,6 +22,9 @@ func TestScenariosOfLateWrites(t *testing.T) {
 		{"each change to a repository as a whole", (*scene).lateAdministration},
 		{"a landing is overtaken by its own commit, and by no other", (*scene).lateLandings},
 		{"a replica whose history is too short gives no vote", (*scene).lateBeyondHistory},
+		{"a push that no replica can judge holds up no other", (*scene).unjudgedAheadOfOthers},
+		{"nor does one that only a silent replica could", (*scene).unjudgedBesideASilentReplica},
+		{"it is judged if a replica with the history returns in time", (*scene).unjudgedUntilAReplicaReturns},
 		{"a push does not bring back what was erased", (*scene).pushOfTheErased},
 		{"a revoked token's write, which only the coordinator would take", (*scene).lateByARevokedToken},
 		{"a revoked token's landing takes no other with it", (*scene).revokedInAChain},
@@ -159,12 +162,66 @@ func (s *scene) lateBeyondHistory() {
 	answer := s.late(pushOf(update(refX, nil, c)), func() {
 		s.do(pushOf(update(refX, nil, c)), c)
 		s.do(pushOf(update(refX, c, nil)))
-		for _, node := range []*machine{s.a, s.b, s.c} {
-			node.disk.alter(s.r, func(stored *stored) { stored.entries, s.r.trimmed = nil, true })
-		}
+		s.trimAll(s.a, s.b, s.c)
 	}, c)
 	s.wait(10 * time.Second)
 	require.NotEqual(s.t, router.Decided, answer.Status)
+}
+
+func (s *scene) trimAll(nodes ...*machine) {
+	for _, node := range nodes {
+		node.disk.alter(s.r, func(stored *stored) { stored.entries, s.r.trimmed = nil, true })
+	}
+}
+
+// landingFromBefore returns a landing that names a position which some nodes no longer have, and the branch's tip.
+func (s *scene) landingFromBefore(forgetful ...*machine) (old *pb.Push, its, tip *commit) {
+	s.create(s.a)
+	s.namesPositions, tip = true, s.branch(refMain)
+	its = s.objects.add(tip, 1+len(s.objects.all))
+	old = landingOf(its)
+	old.Seen = new(s.r.head().Position)
+	s.branch(refY)
+	s.wait(time.Second)
+	s.trimAll(forgetful...)
+	return old, its, tip
+}
+
+func (s *scene) landOn(tip *commit) *router.Answer {
+	c := s.objects.add(tip, 1+len(s.objects.all))
+	return s.push(s.g2, landingOf(c), c)
+}
+
+func (s *scene) unjudgedAheadOfOthers() {
+	old, its, tip := s.landingFromBefore(s.a, s.b, s.c)
+	release := s.jam(traffic{kind: runs}) // The first holds the others up, so they form a chain.
+	first, ahead, late, behind := s.landOn(tip), s.landOn(tip), s.push(s.g1, old, its), s.landOn(tip)
+	release()
+	s.wait(100 * time.Millisecond)
+	for _, answer := range []*router.Answer{first, ahead, behind} {
+		s.accepted(answer)
+	}
+	s.wait(5 * time.Second)
+	require.ErrorContains(s.t, late.Err, "too few have the history")
+}
+
+func (s *scene) unjudgedBesideASilentReplica() {
+	old, its, tip := s.landingFromBefore(s.a)
+	s.jam(traffic{to: s.c, kind: runs})
+	s.push(s.g1, old, its)
+	behind := s.landOn(tip)
+	s.wait(time.Second)
+	s.accepted(behind)
+}
+
+func (s *scene) unjudgedUntilAReplicaReturns() {
+	old, its, _ := s.landingFromBefore(s.a)
+	release := s.jam(traffic{to: s.c, kind: runs})
+	late := s.push(s.g1, old, its)
+	s.wait(2 * time.Second)
+	release()
+	s.wait(time.Second)
+	s.accepted(late)
 }
 
 func (s *scene) pushOfTheErased() {

@@ -86,14 +86,18 @@ func (r *repo) rowsOf(members []*pb.Member) (rows []*pb.Row) {
 
 // declareLost waits until the other nodes' disks stand still, so that it is plain where each history is cut.
 func (w *world) declareLost(lost []*machine, chosen ...*pb.Entry) {
-	c := &w.control
 	busy := func(m *machine) bool {
 		return !m.gone && (m.process.dead || m.process.paused() || m.disk.hides != nil || m.process.working > 0)
 	}
-	if c.down > 0 || slices.ContainsFunc(w.nodes, busy) {
+	if w.control.down > 0 || slices.ContainsFunc(w.nodes, busy) {
 		w.after(w.upTo(50*time.Millisecond), func() { w.declareLost(lost, chosen...) })
 		return
 	}
+	w.declareLostNow(lost, chosen...)
+}
+
+func (w *world) declareLostNow(lost []*machine, chosen ...*pb.Entry) {
+	c := &w.control
 	for _, m := range lost {
 		r := c.records[m.index]
 		c.records[m.index] = record{dead: append(slices.Clip(r.dead), m.watermark().Disk), lost: true}

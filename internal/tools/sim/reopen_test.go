@@ -114,20 +114,51 @@ func (s *scene) recordedAfterTheListing() {
 	require.Nil(s.t, s.r.head().refs[refX])
 }
 
-// C committed the entry as coordinator, but its own replica hears so only when the group has new members.
-func (s *scene) lateWordOfADiscardedEntry() {
+// commitOnC has C commit an entry as coordinator. Its own replica has recorded that, and hears no more until word is called.
+func (s *scene) commitOnC() (word func()) {
 	s.create(s.c)
 	s.wait(time.Second)
 	s.twoRounds = true
-	word := s.jam(traffic{to: s.c, kind: kind[*pb.Message_Publish]()})
+	word = s.jam(traffic{to: s.c, kind: kind[*pb.Message_Publish]()})
 	s.jam(traffic{from: s.c, kind: kind[*pb.Message_Advance]()}, traffic{to: s.c, kind: kind[*pb.Message_Pull]()})
 	s.accepted(s.pushX(s.g1, nil))
 	require.NotNil(s.t, s.recordedOnC())
+	return word
+}
+
+// The word comes only when the group has new members.
+func (s *scene) lateWordOfADiscardedEntry() {
+	word := s.commitOnC()
 	s.reopenOnC(s.loseAAndB())
 	s.until(func() bool { return protocol.IsJoint(s.control.config(0)) || s.r.head().Position > s.r.reopenedAt })
 	word()
 	s.wait(time.Second)
 	require.Nil(s.t, s.r.head().refs[refX])
+}
+
+func (s *scene) ownWordOfADiscardedEntry() {
+	word, settle := s.commitOnC(), s.jam(traffic{kind: settles})
+	s.reopenOnC(s.loseAAndB())
+	word()
+	s.wait(moment)
+	settle()
+	s.until(func() bool { return s.counts["resets"] > 0 })
+	require.Nil(s.t, s.r.head().refs[refX])
+}
+
+// The word has come just before the reopening, and the write that it began is slow.
+func (s *scene) publishAcrossTheReopening() {
+	word := s.commitOnC()
+	s.c.process.sluggish = 300 * time.Millisecond
+	word()
+	s.wait(moment)
+	s.c.process.sluggish = 0
+	began := s.now
+	s.declareLostNow(s.loseAAndB())
+	s.elect(s.c)
+	s.until(func() bool { return s.counts["resets"] > 0 })
+	require.NotNil(s.t, s.r.head().refs[refX])
+	require.Less(s.t, s.now-began, 600*time.Millisecond, "a reset was first proposed for the entry's position")
 }
 
 // The survivor acknowledges a push, and crashes before it publishes that.

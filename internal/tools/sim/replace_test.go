@@ -90,3 +90,25 @@ func (s *scene) copyAcrossAPromotion() {
 	require.Equal(s.t, pb.Verdict_DENIED, s.copyX(&pb.Origin{Follows: true, Term: 1}))
 	s.c.start()
 }
+
+// The gateway read the stage at a position that only A and B had.
+func (s *scene) replacementFromALostStage() {
+	s.create(s.a)
+	s.fillStage(func() {
+		s.jam(traffic{to: s.c})
+		for range 3 {
+			s.accepted(s.pushX(s.g1, s.r.head().refs[refX]))
+		}
+	})
+	replacement := s.r.replacement(s.r.head())
+	s.reopenOnC(s.loseAAndB())
+	s.control.down, s.jams = 1, nil
+	s.tell(s.g1)
+	s.wait(time.Second)
+	s.restartTogether(s.c) // The next term has yet to settle the stage.
+	s.wait(2 * time.Second)
+	replaced, behind := s.push(s.g1, replacement), s.pushX(s.g1, nil)
+	s.wait(time.Second)
+	require.Equal(s.t, pb.Verdict_MISSING_OBJECT, replaced.Outcome.GetVerdict(), replaced.Err)
+	s.accepted(behind)
+}
