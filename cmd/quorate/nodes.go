@@ -124,7 +124,8 @@ func downNodes(s *session) ([]string, error) {
 
 // follow prints progress until the nodes are empty.
 func (c *nodesDrain) follow(s *session) error {
-	const stuckAfter = 30 * time.Second
+	const stuckAfter, obstacleGap = 30 * time.Second, 5 * time.Second
+	var told types.Problem
 	c.Nodes = slices.Compact(slices.Sorted(slices.Values(c.Nodes)))
 	for last, changed := -1, time.Now(); ; {
 		list, err := s.ListDrains(s.ctx)
@@ -137,10 +138,12 @@ func (c *nodesDrain) follow(s *session) error {
 		}
 		var left, total, seconds int
 		var keepers []string
+		var obstacle *types.Problem
 		for _, d := range list.Drains {
 			if d.OverruledCount > 0 {
 				keepers = append(keepers, d.Node)
 			}
+			obstacle = cmp.Or(obstacle, d.Obstacle)
 			left, total, seconds = left+d.GroupsLeft, total+d.GroupsAtStart, max(seconds, d.SecondsLeft)
 		}
 		switch {
@@ -148,6 +151,12 @@ func (c *nodesDrain) follow(s *session) error {
 			return fmt.Errorf("the groups have moved, but copies of pushes that the cluster went on without are still on %s; `quorate status` says what to do", report.Few(keepers))
 		case left == 0:
 			return output(s.json, list, func(w io.Writer) { fmt.Fprintf(w, "Drained, and safe to stop: %s\n", report.Few(c.Nodes)) })
+		case obstacle != nil && (told.What == "" || time.Since(changed) > obstacleGap && *obstacle != told):
+			fmt.Fprintln(os.Stderr, obstacle.What)
+			if obstacle.Do != told.Do {
+				fmt.Fprintln(os.Stderr, "  "+obstacle.Do)
+			}
+			told, changed = *obstacle, time.Now()
 		case left != last && seconds == 0:
 			fmt.Fprintf(os.Stderr, "%d groups to move\n", left)
 		case left != last:

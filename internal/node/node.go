@@ -94,6 +94,7 @@ type node struct {
 	stall     stallWatch
 	clock     clustermap.NodeClock
 	declines  declines
+	pace      pace
 	meter     footprintMeter
 	traced    *tracedNetwork
 	deliverer *feed.Deliverer

@@ -76,7 +76,8 @@ func (n *node) report(ctx context.Context, urgent bool) error {
 
 func (n *node) usage() *clustermap.Usage {
 	usage := n.store.Usage()
-	var spare, held []uint32
+	var spare, held, outpaced []uint32
+	var lags []*clustermap.Lag
 	groups, sizes := n.store.GroupSizes()
 	overdue := n.store.Overdue()
 	n.replicaLoop.Do(func() {
@@ -86,6 +87,7 @@ func (n *node) usage() *clustermap.Usage {
 			overdue = append(overdue, "repair of "+repo)
 		}
 		spare = replica.SpareGroups()
+		lags, outpaced = n.lags(replica)
 	})
 	for _, group := range spare { // A drain waits for the groups in a report.
 		if i, found := slices.BinarySearch(groups, group); found {
@@ -97,6 +99,7 @@ func (n *node) usage() *clustermap.Usage {
 		Reopenings: n.reopeningsHeeded(), Groups: groups, GroupSizes: sizes, Heat: n.heat.take(time.Now(), telemetry.ProcessorTime()),
 		Overdue: uint32(len(overdue)), OverdueNames: overdue[:min(len(overdue), report.ShownNames)],
 		FailedDisk: n.failedDisk, HeldGroups: held, Promised: n.promisedPastTheMap(), Declined: n.declines.at(time.Now()),
+		Lags: lags, Outpaced: outpaced,
 	}
 }
 

@@ -1817,6 +1817,7 @@ components:
         overruled_count: {type: integer, description: "Its copies of pushes that the cluster went on without. They do not move, and wait for an operator."}
         groups_at_start: {type: integer}
         seconds_left: {type: integer, description: "Absent until there is progress to judge by."}
+        obstacle: {allOf: [{$ref: "#/components/schemas/Problem"}], x-go-type: Problem, x-go-type-skip-optional-pointer: false, description: "Why the drain cannot end as things are: a node that is to take a group is not catching up."}
     DrainList:
       type: object
       additionalProperties: false

@@ -322,6 +322,9 @@ type Drain struct {
 	GroupsLeft int    `json:"groups_left"`
 	Node       string `json:"node"`
 
+	// Obstacle Why the drain cannot end as things are: a node that is to take a group is not catching up.
+	Obstacle *Problem `json:"obstacle,omitempty"`
+
 	// OverruledCount Its copies of pushes that the cluster went on without. They do not move, and wait for an operator.
 	OverruledCount int `json:"overruled_count,omitempty"`
 

@@ -1069,8 +1069,12 @@ type Usage struct {
 	// The groups that lately did not fit on its disk as it was joining them, in order.
 	Declined []uint32 `protobuf:"varint,141,rep,packed,name=declined,proto3" json:"declined,omitempty"`
 	// The groups in which it waits for a peer that is down, as in its answer to a survey.
-	HeldGroups    []uint32   `protobuf:"varint,151,rep,packed,name=held_groups,json=heldGroups,proto3" json:"held_groups,omitempty"`
-	Footprint     *Footprint `protobuf:"bytes,160,opt,name=footprint,proto3" json:"footprint,omitempty"`
+	HeldGroups []uint32   `protobuf:"varint,151,rep,packed,name=held_groups,json=heldGroups,proto3" json:"held_groups,omitempty"`
+	Footprint  *Footprint `protobuf:"bytes,160,opt,name=footprint,proto3" json:"footprint,omitempty"`
+	// The groups in which it loses ground, the worst first.
+	Lags []*Lag `protobuf:"bytes,170,rep,name=lags,proto3" json:"lags,omitempty"`
+	// The groups that it lately could not catch up with as it was joining them, in order.
+	Outpaced      []uint32 `protobuf:"varint,171,rep,packed,name=outpaced,proto3" json:"outpaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1210,6 +1214,91 @@ func (x *Usage) GetFootprint() *Footprint {
 	return nil
 }
 
+func (x *Usage) GetLags() []*Lag {
+	if x != nil {
+		return x.Lags
+	}
+	return nil
+}
+
+func (x *Usage) GetOutpaced() []uint32 {
+	if x != nil {
+		return x.Outpaced
+	}
+	return nil
+}
+
+// Lag is a group in which a node loses ground.
+type Lag struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	// The repository of which it lacks the most entries. It is empty if the node's disk hangs, or it reaches no member.
+	Repo    string `protobuf:"bytes,2,opt,name=repo,proto3" json:"repo,omitempty"`
+	Entries uint64 `protobuf:"varint,3,opt,name=entries,proto3" json:"entries,omitempty"`
+	// It has lost ground for so long that waiting is no use.
+	Lasting       bool `protobuf:"varint,4,opt,name=lasting,proto3" json:"lasting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lag) Reset() {
+	*x = Lag{}
+	mi := &file_internal_control_clustermap_rows_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lag) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lag) ProtoMessage() {}
+
+func (x *Lag) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_clustermap_rows_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lag.ProtoReflect.Descriptor instead.
+func (*Lag) Descriptor() ([]byte, []int) {
+	return file_internal_control_clustermap_rows_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Lag) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Lag) GetRepo() string {
+	if x != nil {
+		return x.Repo
+	}
+	return ""
+}
+
+func (x *Lag) GetEntries() uint64 {
+	if x != nil {
+		return x.Entries
+	}
+	return 0
+}
+
+func (x *Lag) GetLasting() bool {
+	if x != nil {
+		return x.Lasting
+	}
+	return false
+}
+
 // Footprint is what filled a node's disk when it last looked.
 type Footprint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1226,7 +1315,7 @@ type Footprint struct {
 
 func (x *Footprint) Reset() {
 	*x = Footprint{}
-	mi := &file_internal_control_clustermap_rows_proto_msgTypes[12]
+	mi := &file_internal_control_clustermap_rows_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1327,7 @@ func (x *Footprint) String() string {
 func (*Footprint) ProtoMessage() {}
 
 func (x *Footprint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_clustermap_rows_proto_msgTypes[12]
+	mi := &file_internal_control_clustermap_rows_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1340,7 @@ func (x *Footprint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Footprint.ProtoReflect.Descriptor instead.
 func (*Footprint) Descriptor() ([]byte, []int) {
-	return file_internal_control_clustermap_rows_proto_rawDescGZIP(), []int{12}
+	return file_internal_control_clustermap_rows_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Footprint) GetGroups() []uint32 {
@@ -1298,7 +1387,7 @@ type Promised struct {
 
 func (x *Promised) Reset() {
 	*x = Promised{}
-	mi := &file_internal_control_clustermap_rows_proto_msgTypes[13]
+	mi := &file_internal_control_clustermap_rows_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1399,7 @@ func (x *Promised) String() string {
 func (*Promised) ProtoMessage() {}
 
 func (x *Promised) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_clustermap_rows_proto_msgTypes[13]
+	mi := &file_internal_control_clustermap_rows_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1412,7 @@ func (x *Promised) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promised.ProtoReflect.Descriptor instead.
 func (*Promised) Descriptor() ([]byte, []int) {
-	return file_internal_control_clustermap_rows_proto_rawDescGZIP(), []int{13}
+	return file_internal_control_clustermap_rows_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Promised) GetGroup() uint32 {
@@ -1376,7 +1465,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_control_clustermap_rows_proto_msgTypes[14]
+	mi := &file_internal_control_clustermap_rows_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1388,7 +1477,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_clustermap_rows_proto_msgTypes[14]
+	mi := &file_internal_control_clustermap_rows_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1401,7 +1490,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_control_clustermap_rows_proto_rawDescGZIP(), []int{14}
+	return file_internal_control_clustermap_rows_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Report) GetWatermark() *pb.Watermark {
@@ -1522,7 +1611,7 @@ const file_internal_control_clustermap_rows_proto_rawDesc = "" +
 	"\fSettledGroup\x12\x18\n" +
 	"\askipped\x18\x01 \x01(\rR\askipped\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x18\n" +
-	"\amembers\x18\x03 \x03(\rR\amembers\"\xaa\x04\n" +
+	"\amembers\x18\x03 \x03(\rR\amembers\"\xf2\x04\n" +
 	"\x05Usage\x12\"\n" +
 	"\frepositories\x18\x01 \x01(\x04R\frepositories\x12\x1d\n" +
 	"\n" +
@@ -1545,7 +1634,14 @@ const file_internal_control_clustermap_rows_proto_rawDesc = "" +
 	"\bdeclined\x18\x8d\x01 \x03(\rR\bdeclined\x12 \n" +
 	"\vheld_groups\x18\x97\x01 \x03(\rR\n" +
 	"heldGroups\x129\n" +
-	"\tfootprint\x18\xa0\x01 \x01(\v2\x1a.quorate.control.FootprintR\tfootprintJ\x04\b(\x10)J\x04\b)\x10*\"{\n" +
+	"\tfootprint\x18\xa0\x01 \x01(\v2\x1a.quorate.control.FootprintR\tfootprint\x12)\n" +
+	"\x04lags\x18\xaa\x01 \x03(\v2\x14.quorate.control.LagR\x04lags\x12\x1b\n" +
+	"\boutpaced\x18\xab\x01 \x03(\rR\boutpacedJ\x04\b(\x10)J\x04\b)\x10*\"c\n" +
+	"\x03Lag\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
+	"\x04repo\x18\x02 \x01(\tR\x04repo\x12\x18\n" +
+	"\aentries\x18\x03 \x01(\x04R\aentries\x12\x18\n" +
+	"\alasting\x18\x04 \x01(\bR\alasting\"{\n" +
 	"\tFootprint\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\x12\x14\n" +
 	"\x05bytes\x18\x02 \x03(\x03R\x05bytes\x12\x1f\n" +
@@ -1583,7 +1679,7 @@ func file_internal_control_clustermap_rows_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_control_clustermap_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_control_clustermap_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_control_clustermap_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_control_clustermap_rows_proto_goTypes = []any{
 	(State)(0),           // 0: quorate.control.State
 	(*Row)(nil),          // 1: quorate.control.Row
@@ -1598,40 +1694,42 @@ var file_internal_control_clustermap_rows_proto_goTypes = []any{
 	(*Snapshot)(nil),     // 10: quorate.control.Snapshot
 	(*SettledGroup)(nil), // 11: quorate.control.SettledGroup
 	(*Usage)(nil),        // 12: quorate.control.Usage
-	(*Footprint)(nil),    // 13: quorate.control.Footprint
-	(*Promised)(nil),     // 14: quorate.control.Promised
-	(*Report)(nil),       // 15: quorate.control.Report
-	(*pb.Config)(nil),    // 16: quorate.protocol.Config
-	(*pb.Watermark)(nil), // 17: quorate.protocol.Watermark
-	(*pb.Void)(nil),      // 18: quorate.protocol.Void
-	(*pb.Member)(nil),    // 19: quorate.protocol.Member
+	(*Lag)(nil),          // 13: quorate.control.Lag
+	(*Footprint)(nil),    // 14: quorate.control.Footprint
+	(*Promised)(nil),     // 15: quorate.control.Promised
+	(*Report)(nil),       // 16: quorate.control.Report
+	(*pb.Config)(nil),    // 17: quorate.protocol.Config
+	(*pb.Watermark)(nil), // 18: quorate.protocol.Watermark
+	(*pb.Void)(nil),      // 19: quorate.protocol.Void
+	(*pb.Member)(nil),    // 20: quorate.protocol.Member
 }
 var file_internal_control_clustermap_rows_proto_depIdxs = []int32{
 	2,  // 0: quorate.control.Row.cluster:type_name -> quorate.control.Cluster
 	4,  // 1: quorate.control.Row.node:type_name -> quorate.control.Node
-	16, // 2: quorate.control.Row.config:type_name -> quorate.protocol.Config
+	17, // 2: quorate.control.Row.config:type_name -> quorate.protocol.Config
 	6,  // 3: quorate.control.Row.pin:type_name -> quorate.control.Pin
 	9,  // 4: quorate.control.Row.recovery:type_name -> quorate.control.Recovery
 	7,  // 5: quorate.control.Row.hot:type_name -> quorate.control.Hot
 	3,  // 6: quorate.control.Node.info:type_name -> quorate.control.Info
 	0,  // 7: quorate.control.Node.state:type_name -> quorate.control.State
 	5,  // 8: quorate.control.Node.former:type_name -> quorate.control.FormerDisk
-	17, // 9: quorate.control.Node.trusted:type_name -> quorate.protocol.Watermark
-	18, // 10: quorate.control.Node.voids:type_name -> quorate.protocol.Void
-	17, // 11: quorate.control.FormerDisk.watermark:type_name -> quorate.protocol.Watermark
+	18, // 9: quorate.control.Node.trusted:type_name -> quorate.protocol.Watermark
+	19, // 10: quorate.control.Node.voids:type_name -> quorate.protocol.Void
+	18, // 11: quorate.control.FormerDisk.watermark:type_name -> quorate.protocol.Watermark
 	1,  // 12: quorate.control.Snapshot.rows:type_name -> quorate.control.Row
-	19, // 13: quorate.control.Snapshot.disks:type_name -> quorate.protocol.Member
+	20, // 13: quorate.control.Snapshot.disks:type_name -> quorate.protocol.Member
 	11, // 14: quorate.control.Snapshot.settled:type_name -> quorate.control.SettledGroup
 	8,  // 15: quorate.control.Usage.heat:type_name -> quorate.control.Heat
-	14, // 16: quorate.control.Usage.promised:type_name -> quorate.control.Promised
-	13, // 17: quorate.control.Usage.footprint:type_name -> quorate.control.Footprint
-	17, // 18: quorate.control.Report.watermark:type_name -> quorate.protocol.Watermark
-	12, // 19: quorate.control.Report.usage:type_name -> quorate.control.Usage
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	15, // 16: quorate.control.Usage.promised:type_name -> quorate.control.Promised
+	14, // 17: quorate.control.Usage.footprint:type_name -> quorate.control.Footprint
+	13, // 18: quorate.control.Usage.lags:type_name -> quorate.control.Lag
+	18, // 19: quorate.control.Report.watermark:type_name -> quorate.protocol.Watermark
+	12, // 20: quorate.control.Report.usage:type_name -> quorate.control.Usage
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_clustermap_rows_proto_init() }
@@ -1645,7 +1743,7 @@ func file_internal_control_clustermap_rows_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_clustermap_rows_proto_rawDesc), len(file_internal_control_clustermap_rows_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

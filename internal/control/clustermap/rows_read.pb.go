@@ -390,6 +390,7 @@ func (m *Usage) UnmarshalVT(data []byte) error {
 func (m *Usage) ReadFields(r *protoread.Reader) {
 	var blockHeat []Heat
 	var blockPromised []Promised
+	var blockLags []Lag
 	for r.More() {
 		switch r.Field() {
 		case 1:
@@ -451,6 +452,41 @@ func (m *Usage) ReadFields(r *protoread.Reader) {
 			outer := r.Enter()
 			m.Footprint.ReadFields(r)
 			r.Leave(outer)
+		case 170:
+			item := protoread.Take(r, &blockLags)
+			m.Lags = append(protoread.Room(r, m.Lags), item)
+			outer := r.Enter()
+			item.ReadFields(r)
+			r.Leave(outer)
+		case 171:
+			outer := r.EnterList(0)
+			for r.More() {
+				m.Outpaced = append(m.Outpaced, uint32(r.Varint()))
+			}
+			r.Leave(outer)
+		default:
+			m.unknownFields = r.AppendUnknown(m.unknownFields)
+		}
+	}
+}
+
+func (m *Lag) UnmarshalVT(data []byte) error {
+	r := protoread.New(data)
+	m.ReadFields(&r)
+	return r.Err()
+}
+
+func (m *Lag) ReadFields(r *protoread.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			m.Group = uint32(r.Varint())
+		case 2:
+			m.Repo = r.Text()
+		case 3:
+			m.Entries = r.Varint()
+		case 4:
+			m.Lasting = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

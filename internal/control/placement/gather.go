@@ -133,7 +133,7 @@ func (r *round) admits(g int, from, to *set) bool {
 	for _, m := range to.members {
 		n := &r.nodes[m]
 		if !slices.Contains(from.members, m) && (r.left[m] == 0 || n.State != Open || r.part(n, 1) > 1+slack ||
-			n.fullness(r.groups[g].Bytes) > lowMark || slices.Contains(r.groups[g].Declined, m)) {
+			n.fullness(r.groups[g].Bytes) > lowMark || r.groups[g].Bars(m)) {
 			return false
 		}
 	}

@@ -108,7 +108,7 @@ func number(seen map[string]int, name string) int {
 func (l *layout) crowd(g, candidate, apart int) (crowd int, allowed bool) {
 	group, n := &l.groups[g], &l.nodes[candidate]
 	allowed = len(group.Pin) == 0 || slices.Contains(group.Pin, n.Machine)
-	allowed = allowed && (candidate == apart || !slices.Contains(group.Declined, candidate))
+	allowed = allowed && (candidate == apart || !group.Bars(candidate))
 	for _, m := range group.Members {
 		if m == apart {
 			continue

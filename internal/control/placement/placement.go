@@ -46,10 +46,18 @@ type Group struct {
 	Pin []string
 	// Declined lists nodes that cannot join the group.
 	Declined []int
+	// Outpaced lists nodes that could not catch up with the group. Losing lists members that are joining it and cannot
+	// now. Only those may be replaced in a group that is Fixed.
+	Outpaced, Losing []int
 	// Fixed groups count towards their nodes' loads, but stay as they are.
 	Fixed bool
 	// Hot, unless zero, is the group's place among those that keep their nodes busy. The first gets room first.
 	Hot int
+}
+
+// Bars reports whether a node has declined the group, or could not catch up with it.
+func (g *Group) Bars(node int) bool {
+	return slices.Contains(g.Declined, node) || slices.Contains(g.Outpaced, node)
 }
 
 // Plan returns the members that each group should have, the home first. A group
@@ -57,6 +65,9 @@ type Group struct {
 func Plan(nodes []Node, groups []Group, replicas int) [][]int {
 	l := newLayout(nodes, groups, replicas)
 	l.found(replicas)
+	l.findEmptiestDisk()
+	l.findShares(replicas)
+	l.replaceLosers()
 	l.settle(replicas)
 	if l.relieve() {
 		l.settle(replicas)
@@ -90,9 +101,9 @@ func (l *layout) settle(replicas int) {
 func (l *layout) resize(g, replicas int) {
 	group := &l.groups[g]
 	for len(group.Members) < replicas {
-		to := l.best(g, none, Open)
+		to := l.bestOfAll(g, none, Open)
 		if to == none {
-			to = l.best(g, none, Full)
+			to = l.bestOfAll(g, none, Full)
 		}
 		if to == none {
 			break
@@ -116,7 +127,7 @@ func (l *layout) mend(g int) bool {
 		if misfit == 0 || misfit < forbidden && l.degraded(g) {
 			continue
 		}
-		other := l.best(g, n, Open)
+		other := l.bestOfAll(g, n, Open)
 		if other == none {
 			continue
 		}

@@ -64,7 +64,8 @@ func (f *fleet) drain(i int, survey router.Survey) *types.Drain {
 	}
 	left := f.held[i] + survey.LeftoverGroups
 	d := &types.Drain{Node: n.Info.Name, GroupsLeft: left, GroupsAtStart: max(int(n.DrainGroups), left), OverruledCount: survey.OverruledCount}
-	if done := d.GroupsAtStart - d.GroupsLeft; done > 0 && f.held[i] > 0 {
+	d.Obstacle = f.obstacleTo(d.Node)
+	if done := d.GroupsAtStart - d.GroupsLeft; done > 0 && f.held[i] > 0 && d.Obstacle == nil {
 		d.SecondsLeft = 1 + int(time.Since(time.UnixMilli(n.DrainBeganMs)).Seconds()*float64(d.GroupsLeft)/float64(done))
 	}
 	return d
@@ -76,7 +77,9 @@ func (a *Admin) Drains(ctx context.Context) ([]types.Drain, error) {
 	if err != nil {
 		return nil, err
 	}
-	f, drains := supposing(view), []types.Drain{}
+	reports, _ := a.ReportsOf(ctx, learnersOfDrains(view)) // They only explain a drain that is stuck.
+	f := newFleet(view, func(node string) condition { return condition{up: true, usage: reports[node].GetUsage()} })
+	drains := []types.Drain{}
 	emptied := slices.DeleteFunc(view.Nodes(), func(n *clustermap.Node) bool {
 		return n.State != clustermap.State_DRAINING || f.held[f.index[n.Info.Name]] > 0
 	})

@@ -83,6 +83,7 @@ func (s diagnosis) diagnose(f *fleet, known knowledge, served availability) {
 			"Bring back their nodes that are down, or free space on those that cannot write.")
 	}
 	s.diagnoseProcesses(known)
+	s.diagnoseLags(f)
 	s.diagnoseNodes(f)
 	s.diagnoseMaintenance(f)
 	s.runbook = types.RunbookCopiesBehind

@@ -104,7 +104,11 @@ func (f *fleet) steps() []step {
 	places, groups, steps := f.layOut()
 	for g, target := range placement.Plan(places, groups, int(f.view.Cluster().Replicas)) {
 		if !slices.Equal(target, groups[g].Members) {
-			steps = append(steps, f.toward(f.view.Configs()[g], target))
+			next := f.toward(f.view.Configs()[g], target)
+			if len(groups[g].Losing) > 0 { // It has its room already, and would wait for its own move to end.
+				next.urgency = atOnce
+			}
+			steps = append(steps, next)
 		}
 	}
 	steps = slices.DeleteFunc(steps, func(s step) bool {
@@ -155,6 +159,7 @@ func (f *fleet) layOut() (places []placement.Node, groups []placement.Group, ste
 			}
 		}
 	}
+	f.noteOutpaced(groups, steps)
 	for i, hot := range hotGroups(f.view) {
 		groups[hot.Group].Hot = i + 1
 	}

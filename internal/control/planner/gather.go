@@ -59,7 +59,7 @@ func (f *fleet) pursueGoals(places []placement.Node, groups []placement.Group) (
 		c, group := f.view.Config(g), &groups[g]
 		var target []int
 		for _, name := range wanted[g] {
-			if n, known := f.index[name]; known && places[n].State == placement.Open && !slices.Contains(group.Declined, n) {
+			if n, known := f.index[name]; known && places[n].State == placement.Open && !group.Bars(n) {
 				target = append(target, n)
 			}
 		}

@@ -36,6 +36,7 @@ type standing struct {
 	reopenings                                   uint64
 	// report is the node's, if that has promises past its map or declines groups.
 	report *clustermap.Usage
+	pace   string
 }
 
 func (p *planner) situation() situation {
@@ -49,6 +50,7 @@ func (p *planner) situation() situation {
 		}
 		s.nodes[name] = standing{
 			c.up, c.silence > quietFor, !c.up && c.silence > grace, c.full(), c.usage.GetReadOnly(), c.promises(), c.usage.GetReopenings(), report,
+			paceOf(c.usage),
 		}
 	}
 	return s

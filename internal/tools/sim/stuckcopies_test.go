@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -56,22 +55,46 @@ func TestAMoveTakesFromAnotherSourceWhatAHungOneDoesNotSend(t *testing.T) {
 	s.requireFull(s.d)
 }
 
-// D is up, and never catches up.
-func TestAMoveGivesUpOnALearnerThatGetsNoFurther(t *testing.T) {
-	s := newScene(t)
-	release := s.addLearner()
-	s.control.down = 0
-	s.control.resume()
-	began := s.control.config(0).Version
-	s.wait(5 * time.Minute)
-	var endless error
-	if s.isMoving() && s.control.config(0).Version == began {
-		endless = errors.New("after five minutes the move still waits for the same learner")
+// lagsOf lets time pass as a node reports to control, and returns the lags of its reports.
+func (s *scene) lagsOf(node *machine, gains *replica.Gains, d time.Duration) (lags []replica.Lag) {
+	set := node.process.set
+	for end := s.now + d; s.now < end; s.wait(3 * time.Second) {
+		set.ReplicaLoop.Do(func() { lags = append(lags, gains.Lags(set.Replica)...) })
 	}
-	knownissue.Expect(t, "hot-drain-never-ends", "waits for the same learner", endless)
-	release()
-	s.wait(20 * time.Second)
-	require.False(t, s.isMoving())
+	return lags
+}
+
+// D is up, and never catches up. Control then gives its place to another node, which the planner's tests show.
+func TestALearnerThatGetsNoFurtherSaysSo(t *testing.T) {
+	for name, hinder := range map[string]func(*scene){
+		"its pulls are lost": func(*scene) {},
+		"it is cut off":      func(s *scene) { s.cutOff(s.d, s.a); s.cutOff(s.d, s.b); s.cutOff(s.d, s.c) },
+	} {
+		s, gains := newScene(t), &replica.Gains{}
+		s.addLearner()
+		hinder(s)
+		s.stillLearning(0)
+		require.Empty(t, s.lagsOf(s.d, gains, 10*time.Second), name)
+		lags := s.lagsOf(s.d, gains, time.Minute)
+		require.NotEmpty(t, lags, name)
+		require.False(t, lags[0].Lasting, name)
+		require.True(t, lags[len(lags)-1].Lasting && lags[len(lags)-1].Joining, name)
+		require.True(t, s.isMoving(), name)
+	}
+}
+
+// C has missed 400 entries, and takes 400 ms over each.
+func TestAReplicaThatIsSlowButGainingReportsNoLag(t *testing.T) {
+	s := newScene(t)
+	s.create(s.a)
+	s.jam(traffic{to: s.c, kind: runs}, traffic{to: s.c, kind: records}, traffic{to: s.c, kind: kind[*pb.Message_Pulled]()})
+	s.pushAndDelete(200)
+	s.jams, s.runsTake = nil, 400*time.Millisecond
+	gains := &replica.Gains{}
+	require.Empty(t, s.lagsOf(s.c, gains, time.Minute))
+	require.Less(t, s.c.disk.copyOf(s.r.name).position(), s.r.head().Position)
+	require.Empty(t, s.lagsOf(s.c, gains, 3*time.Minute))
+	require.Equal(t, s.r.head().Position, s.c.disk.copyOf(s.r.name).position())
 }
 
 // silencedSource pauses the first node that is asked for a snapshot.
