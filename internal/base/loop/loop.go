@@ -11,6 +11,7 @@
 //	quiet.go     the repositories that are no part of an overload
 //	compute.go   how much long work may run at once
 //	giveway.go   long work on one or two processors
+//	background.go  long work that rests while short work queues
 //	load.go      how long tasks wait, and how many runners there may be
 //	pace.go      how soon another runner starts
 //	peak.go      whether the machine is full of short work

@@ -14,7 +14,10 @@ import (
 //
 // Only the goroutine in grant starts compactions, so no two callers can take the same free place.
 type compactionScheduler struct {
-	running       atomic.Int64
+	running atomic.Int64
+	// behind says that Pebble allows more than one compaction. It does once level 0 is ten tables deep,
+	// a gigabyte awaits compaction, or a fifth of the tables' bytes have been deleted.
+	behind        atomic.Bool
 	changed, stop chan struct{}
 	granting      sync.WaitGroup
 }
@@ -37,7 +40,9 @@ func (s *compactionScheduler) Register(_ int, db pebble.DBForCompaction) {
 }
 
 func (s *compactionScheduler) grant(db pebble.DBForCompaction) {
-	for s.running.Load() < int64(db.GetAllowedWithoutPermission()) && db.Schedule(s) {
+	allowed := int64(db.GetAllowedWithoutPermission())
+	s.behind.Store(allowed > 1)
+	for s.running.Load() < allowed && db.Schedule(s) {
 		s.running.Add(1)
 	}
 }

@@ -73,6 +73,7 @@ type DB struct {
 	pebble *pebble.DB
 	files  vfs.FS
 	dir    string
+	pacer  *pacer
 	// reader is pebble, or an overlay if that is read-only.
 	reader pebble.Reader
 	// inUse is locked for good at close, as Pebble panics if it is used after.
@@ -125,22 +126,23 @@ func Lock(disk vfs.FS, dir string) (*pebble.Lock, error) {
 
 // Open opens or creates a database.
 func Open(o Options) (*DB, error) {
-	d := &DB{report: o.Damaged, dir: o.Dir}
-	d.files = watchedFS{o.FS, d}
 	// Writes stop when this many memtables are full. The last one is seldom needed, so the share pays for the others.
 	const memtables = 4
+	d := &DB{report: o.Damaged, dir: o.Dir, pacer: newPacer(memory.Memtables.Bytes() / (memtables - 1))}
+	d.files = watchedFS{o.FS, d}
 	options := &pebble.Options{
 		Lock: o.Lock, ReadOnly: o.ReadOnly,
 		FS: d.files, FormatMajorVersion: pebbleFormat, DisableWAL: true, Merger: SumMerger, Logger: pebbleLog{o.Log},
 		// Memtables count against the cache.
 		CacheSize:    memory.Database.Bytes() + memory.Memtables.Bytes(),
-		MemTableSize: uint64(memory.Memtables.Bytes() / (memtables - 1)), MemTableStopWritesThreshold: memtables,
+		MemTableSize: uint64(d.pacer.memtableBytes), MemTableStopWritesThreshold: memtables,
 		// Each flush has keys of most repositories, so a compaction out of level 0 rewrites all of the next
 		// level. That level is kept small, and four flushes, which this threshold stands for, go in at once.
 		L0CompactionThreshold: 8, L0StopWritesThreshold: 200, LBaseMaxBytes: 64 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) { _ = d.Damaged(info.Details) },
+			FlushBegin:     d.pacer.flushBegan, FlushEnd: d.pacer.flushEnded,
 			// Pebble calls this on the goroutine that is about to wait.
 			WriteStallBegin: func(pebble.WriteStallBeginInfo) { loop.Detach() },
 			BackgroundError: func(err error) {
@@ -149,7 +151,7 @@ func Open(o Options) (*DB, error) {
 			},
 		},
 	}
-	options.Experimental.CompactionScheduler = newCompactionScheduler()
+	options.Experimental.CompactionScheduler = d.pacer.compactions
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.Levels[0].IndexBlockSize = 256 << 10 // One index for a table, not two levels of them.
 	var err error
@@ -309,6 +311,7 @@ func (d *DB) Apply(batches [][]byte, to wal.Point) error {
 		return nil // It is the overlay.
 	}
 	defer all.Reset()
+	d.pacer.unflushedBytes.Add(int64(all.Len()))
 	point := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, 16), to.Address), to.Writes)
 	if err := errors.Join(all.Set([]byte{PointKey}, point, nil), all.Commit(pebble.NoSync)); err != nil {
 		return d.Damaged(err)

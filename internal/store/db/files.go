@@ -12,11 +12,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"quorate/internal/base/loop"
 	"quorate/internal/store/disk"
 )
 
+const tableExt = ".sst"
+
 // watchedFS reports bytes that cannot be read as damage. Pebble takes only a wrong
 // checksum for that, and would fail the same reads and compactions for ever.
+// It is also where Pebble's background work can be made to give way.
 type watchedFS struct {
 	vfs.FS
 	db *DB
@@ -27,12 +31,35 @@ func (w watchedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error
 	if err != nil {
 		return nil, w.db.check(err)
 	}
-	return watchedFile{file, w.db}, nil
+	return watchedFile{file, w.db, slices.Contains(options, vfs.SequentialReadsOption)}, nil
+}
+
+func (w watchedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := w.FS.Create(name, category)
+	if err != nil || !strings.HasSuffix(name, tableExt) {
+		return file, err
+	}
+	return newTable{file, w.db.pacer, w.db.pacer.newStepper()}, nil
+}
+
+// newTable is the output of a flush or a compaction. Pebble holds no lock while it writes
+// one, and the goroutine that makes the next block waits until the last is written.
+type newTable struct {
+	vfs.File
+	pacer *pacer
+	step  func(isBehind bool)
+}
+
+func (t newTable) Write(p []byte) (int, error) {
+	t.step(t.pacer.isBehind())
+	return t.File.Write(p)
 }
 
 type watchedFile struct {
 	vfs.File
 	db *DB
+	// sequential says that its reader goes through much of it. A compaction of deleted keys does, and writes next to nothing.
+	sequential bool
 }
 
 // Read may be tried again, as the system moves on in a file only by the bytes that it returns without an error.
@@ -42,6 +69,9 @@ func (w watchedFile) Read(p []byte) (int, error) {
 }
 
 func (w watchedFile) ReadAt(p []byte, offset int64) (int, error) {
+	if w.sequential {
+		loop.GiveWay()
+	}
 	n, err := disk.Reread(func() (int, error) { return w.File.ReadAt(p, offset) })
 	return n, w.db.check(err)
 }
@@ -57,7 +87,7 @@ func (d *DB) Verify(pace func() error) error {
 			return err
 		}
 		// A compaction may have deleted it since.
-		err := d.verifyTable(d.files.PathJoin(d.dir, table.BackingSSTNum.String()+".sst"))
+		err := d.verifyTable(d.files.PathJoin(d.dir, table.BackingSSTNum.String()+tableExt))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return d.check(err)
 		}
@@ -74,9 +104,9 @@ func (d *DB) verifyTable(path string) error {
 	return table.ValidateBlockChecksums()
 }
 
-// OpenTable opens one table by itself, with no cache.
+// OpenTable opens one table by itself, with no cache, to be read from end to end.
 func OpenTable(ctx context.Context, system vfs.FS, path string) (*sstable.Reader, error) {
-	file, err := system.Open(path)
+	file, err := system.Open(path, vfs.SequentialReadsOption)
 	if err != nil {
 		return nil, err
 	}
