@@ -2,9 +2,11 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
@@ -250,4 +252,15 @@ func TestAFullThinPackWaitsForNoMergeAndNoOtherReplica(t *testing.T) {
 func TestARepackWaitsForThisReplicasTurn(t *testing.T) {
 	n, _ := started(t, Options{Turn: func(string) (int, int) { return 3, 3 }})
 	require.ErrorAs(t, n.repackIfDue(demo, always), new(maintenance.NotYet))
+}
+
+// A job is paused, and ended, only where it calls its meter.
+func TestCompletingAThinPackOfWholeObjectsHeedsItsJob(t *testing.T) {
+	n, client := started(t, Options{})
+	n.grow(demo, client, 1)
+	n.foldNow(demo)
+	set := n.view(demo).state.published()
+	require.True(t, set.Packs[0].Thin())
+	err := set.WriteCompleted(filepath.Join(t.TempDir(), "pack"), set.Packs[0], nil, func(uint64) error { return context.Canceled })
+	require.ErrorIs(t, err, context.Canceled)
 }

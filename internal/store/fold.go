@@ -58,7 +58,7 @@ func (s *Store) fold(r *repo, st *repoState, floor space.Floor) ([]objects.Pack,
 		c.objectChange.Fold(&st.objects, thin)
 		return c.follows(st)
 	})
-	if slices.ContainsFunc(packs, fullThinPack) {
+	if slices.ContainsFunc(packs, objects.Pack.IsFull) {
 		s.keeper.queues[completeTask].Add(r.name)
 	}
 	return packs, err

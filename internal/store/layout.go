@@ -29,7 +29,7 @@ var maxTemporaryPack = objects.Size{Objects: 2048, Bytes: 8 << 20}
 const smallLayoutBytes = 1 << 20
 
 func largeThinPack(p objects.Pack) bool {
-	return fullThinPack(p) || p.Thin() && p.Size().Exceeds(maxTemporaryPack)
+	return p.IsFull() || p.Thin() && p.Size().Exceeds(maxTemporaryPack)
 }
 
 // GitDir lays the view out for stock Git. It outlives the view, which should be closed

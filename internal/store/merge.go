@@ -18,8 +18,6 @@ const (
 	privateCacheBytes = 8 << 20
 )
 
-func fullThinPack(p objects.Pack) bool { return p.Thin() && p.Size().Exceeds(objects.FullThinPack) }
-
 func mayMerge(p objects.Pack) bool { return !p.Thin() && !p.Linked() && !p.Remainder }
 
 // mergeable returns the smallest packs of Git's, so many that each of the others

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"unsafe"
 
+	"quorate/internal/base/loop"
 	"quorate/internal/base/memory"
 )
 
@@ -186,7 +187,7 @@ const MaxReused = 1 << 10
 // Sorted returns the elements in order, as often as it is asked. It moves them.
 func (a *Array[T]) Sorted(compare func(a, b T) int) iter.Seq[T] {
 	if a.file == nil {
-		slices.SortFunc(a.all[:a.Len], compare)
+		loop.Sort(a.all[:a.Len], compare)
 		return slices.Values(a.all[:a.Len])
 	}
 	clear(a.lines)
@@ -194,7 +195,7 @@ func (a *Array[T]) Sorted(compare func(a, b T) int) iter.Seq[T] {
 	buffer := make([]T, min(a.Len, max(1, a.heapBytes()/a.bytesFor(1))))
 	for from := 0; from < a.Len; from += len(buffer) {
 		elements := a.read(buffer[:min(len(buffer), a.Len-from)], from)
-		slices.SortFunc(elements, compare)
+		loop.Sort(elements, compare)
 		a.write(elements, from)
 		runs = append(runs, sortedRun[T]{next: from, end: from + len(elements)})
 	}

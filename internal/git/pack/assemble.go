@@ -6,6 +6,7 @@ import (
 	"io"
 	"runtime/debug"
 
+	"quorate/internal/base/loop"
 	"quorate/internal/git"
 )
 
@@ -22,6 +23,8 @@ const (
 	tightFromObjects = 1000
 	// maxFormerSteps bounds the search for a former version, as deltas of two packs can form a cycle.
 	maxFormerSteps = 1000
+	// A map with room for over maxMapRoom takes milliseconds to make, in one step. It grows in small ones.
+	maxMapRoom = 1 << 14
 )
 
 // Selection is the objects for a pack.
@@ -45,8 +48,9 @@ type Selection struct {
 // Assemble writes a pack, reusing stored bytes where it can. A base comes before its deltas.
 func Assemble(out io.Writer, source *Source, selection Selection) (_ *Writer, err error) {
 	defer Guard(debug.SetPanicOnFault(true), &err) // A large object is mapped.
+	room := min(len(selection.IDs), maxMapRoom)
 	a := assembler{
-		Selection: selection, source: source, depths: make(map[git.ID]int, len(selection.IDs)), bases: map[git.ID]git.ID{},
+		Selection: selection, source: source, depths: make(map[git.ID]int, room), bases: map[git.ID]git.ID{},
 		out: NewWriter(out, source.ObjectFormat, len(selection.IDs)),
 	}
 	a.out.bases = a.Bases
@@ -54,9 +58,11 @@ func Assemble(out io.Writer, source *Source, selection Selection) (_ *Writer, er
 		a.out.deflaters = tightDeflaters
 	}
 	if a.Offsets {
-		a.out.offsets = make(map[git.ID]uint64, len(a.IDs))
+		a.out.offsets = make(map[git.ID]uint64, room)
 	}
+	var steps loop.Steps
 	for _, id := range a.IDs {
+		steps.Take()
 		a.depths[id] = unwritten
 	}
 	for _, id := range a.IDs {

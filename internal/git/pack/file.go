@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"quorate/internal/base/loop"
 	"quorate/internal/git"
 )
 
@@ -351,7 +352,7 @@ func (f *File) inOrder() (_ []git.ID, ordered []uint64, _ error) {
 	for number, offset := range offsets {
 		sorted[number] = numbered{offset, uint64(number)}
 	}
-	slices.SortFunc(sorted, func(a, b numbered) int { return cmp.Compare(a.offset, b.offset) })
+	loop.Sort(sorted, func(a, b numbered) int { return cmp.Compare(a.offset, b.offset) })
 	ordered = make([]uint64, x.count)
 	places := offsets // Of each id, in the result.
 	for place, entry := range sorted {

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"quorate/internal/base/loop"
 	"quorate/internal/git"
 )
 
@@ -36,7 +37,7 @@ func (p Place) Compare(other Place) int { return p.ID.Compare(other.ID) }
 
 // WriteIndex sorts places, and writes them as the index of the pack with that checksum.
 func WriteIndex(out io.Writer, format git.Format, places []Place, checksum []byte) error {
-	slices.SortFunc(places, Place.Compare)
+	loop.Sort(places, Place.Compare)
 	return WriteSortedIndex(out, format, slices.Values(places), checksum)
 }
 
@@ -44,7 +45,11 @@ func WriteIndex(out io.Writer, format git.Format, places []Place, checksum []byt
 func WriteSortedIndex(out io.Writer, format git.Format, places iter.Seq[Place], checksum []byte) error {
 	sum := format.Checksum()
 	w := bufio.NewWriterSize(io.MultiWriter(out, sum), 64<<10) // Keeps its first error for Flush.
-	put := func(n uint32) { _, _ = w.Write(binary.BigEndian.AppendUint32(w.AvailableBuffer(), n)) }
+	var steps loop.Steps
+	put := func(n uint32) {
+		steps.Take()
+		_, _ = w.Write(binary.BigEndian.AppendUint32(w.AvailableBuffer(), n))
+	}
 
 	_, _ = w.WriteString(indexSignature)
 	var counts [256]uint32
@@ -57,6 +62,7 @@ func WriteSortedIndex(out io.Writer, format git.Format, places iter.Seq[Place], 
 		put(upTo)
 	}
 	for p := range places {
+		steps.Take()
 		_, _ = w.Write(p.ID.Append(w.AvailableBuffer()))
 	}
 	for p := range places {

@@ -8,6 +8,7 @@ import (
 	"runtime/debug"
 	"slices"
 
+	"quorate/internal/base/loop"
 	"quorate/internal/git"
 )
 
@@ -348,7 +349,7 @@ func (j *joiner) writeIndex(out io.Writer) error {
 	for n := range j.Objects.From(Number(len(j.firstCopy))) {
 		singles = append(singles, Place{j.at[n], j.crcs[n], j.singles[int(n)-len(j.firstCopy)]})
 	}
-	slices.SortFunc(singles, Place.Compare)
+	loop.Sort(singles, Place.Compare)
 	var failure error
 	err := WriteSortedIndex(out, j.Source.ObjectFormat, func(yield func(Place) bool) {
 		left, more := singles, true

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sort"
 
+	"quorate/internal/base/loop"
 	"quorate/internal/git"
 )
 
@@ -123,7 +124,9 @@ func (m *MultiIndex) eachCopy(visit func(git.ID, Number) bool) error {
 		}
 	}
 	slices.SortFunc(cursors, (*idCursor).compare)
+	var steps loop.Steps
 	for len(cursors) > 0 && visit(git.IDOf(cursors[0].id()), cursors[0].number) {
+		steps.Take()
 		c := cursors[0]
 		if c.number++; c.number == c.end {
 			cursors = cursors[1:]
@@ -163,7 +166,7 @@ func (m *MultiIndex) Number(id git.ID) (Number, error) {
 func (m *MultiIndex) EachNumber(ids []git.ID, each func(git.ID, Number)) error {
 	const scannedPerLookup = 64 // To read all ids in order costs as much as to look up one in so many.
 	if len(ids) > len(m.firstCopy)/scannedPerLookup {
-		slices.SortFunc(ids, git.ID.Compare)
+		loop.Sort(ids, git.ID.Compare)
 		ahead := slices.Compact(ids)
 		ids = ids[:0]
 		err := m.eachCopy(func(id git.ID, n Number) bool {

@@ -11,7 +11,7 @@ const (
 	deflateCost = 4
 )
 
-// Work counts the work of one goroutine on objects, and calls loop.Compute for each millisecond or so of it.
+// Work counts the work of one goroutine on objects, and lets other work go first after each millisecond or so of it.
 type Work struct{ bytes uint64 }
 
 // Add counts an object of that size, before the work on it.
@@ -20,5 +20,6 @@ func (w *Work) Add(bytes uint64) {
 	if w.bytes > longBytes {
 		w.bytes = 0
 		loop.Compute()
+		loop.GiveWay()
 	}
 }

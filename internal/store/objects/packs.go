@@ -169,15 +169,35 @@ func (s *Set) addFiles(base string, write func() error) (err error) {
 
 // WritePack writes the set's objects as a pack of Git's, with its index. It syncs neither.
 // The bases of their deltas may be anywhere in source. Each is added once, as git index-pack --fix-thin does.
-func (s Set) WritePack(base string, source *pack.Source) error {
+func (s Set) WritePack(base string, source *pack.Source) error { return s.writePack(base, source, nil) }
+
+// writePack also tells meter, unless that is nil, of what it writes. The source's own is not told of the entries that are only copied.
+func (s Set) writePack(base string, source *pack.Source, meter func(uint64) error) error {
 	ids, err := s.idsWithBases()
 	if err != nil {
 		return err
 	}
+	create := onDisk(s.folder.shared.Disk, source.Scratch)
 	if s.loan != nil {
-		return writePack(s.loan.Create, base, source, ids)
+		create = s.loan.Create
 	}
-	return WritePack(s.folder.shared.Disk, base, source, ids)
+	return writePack(func(path string, fill func(io.Writer) error) error {
+		return create(path, func(file io.Writer) error { return fill(meteredWriter{file, meter}) })
+	}, base, source, ids)
+}
+
+type meteredWriter struct {
+	out   io.Writer
+	meter func(uint64) error
+}
+
+func (w meteredWriter) Write(p []byte) (int, error) {
+	if w.meter != nil {
+		if err := w.meter(uint64(len(p))); err != nil {
+			return 0, err
+		}
+	}
+	return w.out.Write(p)
 }
 
 // FitsPack reports whether the set's objects, and the bases that WritePack adds to them, take at most so many bytes.
@@ -199,12 +219,19 @@ func (s Set) FitsPack(source *pack.Source, bytes uint64) bool {
 
 // WritePack writes some objects of source as a pack of Git's, with its index, down to the floor of the source's scratch files.
 func WritePack(d *disk.Disk, base string, source *pack.Source, ids []git.ID) error {
-	return writePack(func(path string, fill func(io.Writer) error) error {
-		return d.Create(path, func(file io.Writer) error { return fill(source.Scratch.Metered(file)) })
-	}, base, source, ids)
+	return writePack(onDisk(d, source.Scratch), base, source, ids)
 }
 
-func writePack(create func(path string, fill func(io.Writer) error) error, base string, source *pack.Source, ids []git.ID) error {
+// creator makes a file, and has fill write it.
+type creator func(path string, fill func(io.Writer) error) error
+
+func onDisk(d *disk.Disk, scratch pack.Scratch) creator {
+	return func(path string, fill func(io.Writer) error) error {
+		return d.Create(path, func(file io.Writer) error { return fill(scratch.Metered(file)) })
+	}
+}
+
+func writePack(create creator, base string, source *pack.Source, ids []git.ID) error {
 	return create(base+PackExt, func(packOut io.Writer) error {
 		return create(base+IndexExt, func(indexOut io.Writer) error {
 			_, err := pack.Complete(source, ids, packOut, indexOut)

@@ -21,6 +21,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"quorate/internal/base/loop"
 	"quorate/internal/base/memory"
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
@@ -291,6 +292,10 @@ func (s Set) explain(err error) error { return (&pack.Source{Singles: &s}).Expla
 
 // IDs returns each object once, in the order in which they are stored.
 func (s Set) IDs() ([]git.ID, error) {
+	if len(s.Packs) == 1 && s.recents.size.Objects == 0 {
+		ids, err := s.Packs[0].IDs()
+		return ids, s.explain(err)
+	}
 	ids := make([]git.ID, 0, s.Size().Objects)
 	for _, p := range s.Packs {
 		own, err := p.IDs()
@@ -302,11 +307,13 @@ func (s Set) IDs() ([]git.ID, error) {
 	for o := range s.recents.each {
 		ids = append(ids, o.id)
 	}
-	if len(s.Packs) == 0 || len(s.Packs) == 1 && s.recents.size.Objects == 0 {
+	if len(s.Packs) == 0 {
 		return ids, nil
 	}
+	var steps loop.Steps
 	seen := make(map[git.ID]bool, len(ids))
 	return slices.DeleteFunc(ids, func(id git.ID) bool {
+		steps.Take()
 		again := seen[id]
 		seen[id] = true
 		return again

@@ -12,6 +12,9 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/cespare/xxhash/v2"
+
+	"quorate/internal/base/loop"
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
 	"quorate/internal/store/db"
@@ -40,9 +43,20 @@ const (
 // Fewer are a quiet repository's, which the cleaning of the log has folded.
 const minKeptFold, maxKeptFold = 512, 4096
 
-// FullThinPack is the size past which a thin pack takes no more folds. It bounds
+// FullThinPack is the most that a thin pack holds before it takes no more folds. It bounds
 // the memory in which an index is made, and the wait for a pack that stock Git can read.
 var FullThinPack = Size{Objects: 1 << 17, Bytes: 256 << 20}
+
+// IsFull reports whether the pack is thin, and takes no more folds.
+func (p Pack) IsFull() bool { return p.Thin() && p.Size().Exceeds(p.capacity()) }
+
+// capacity is from three quarters of FullThinPack to all of it, by the pack's name, which is random. The replicas of a repository fold
+// the same objects. With one capacity they would all complete their packs after the same push, and no quick majority would be left.
+func (p Pack) capacity() Size {
+	const parts = 1 << 10
+	less := xxhash.Sum64String(p.Name) % (parts / 4)
+	return Size{FullThinPack.Objects - FullThinPack.Objects*less/parts, FullThinPack.Bytes - FullThinPack.Bytes*less/parts}
+}
 
 type thinIndex struct {
 	*db.StoredIndex
@@ -186,6 +200,9 @@ func (x *thinIndex) readBucket(s summary, bucket int) ([]byte, error) {
 
 // readTable returns all the records, checked.
 func (x *thinIndex) readTable() ([]byte, error) {
+	if x.table != nil {
+		return x.table, nil
+	}
 	s, err := x.readSummary()
 	if err != nil {
 		return nil, err
@@ -195,7 +212,9 @@ func (x *thinIndex) readTable() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	var steps loop.Steps
 	for bucket := range buckets(x.Objects) {
+		steps.Take()
 		if pack.Sum(data[size*s.end(bucket-1):size*s.end(bucket)]) != s.sum(bucket) {
 			return nil, fmt.Errorf("%w: an index of a thin pack does not match its checksum", git.ErrDamaged)
 		}
@@ -209,12 +228,13 @@ func recordsOf(indexes []*thinIndex) (all [][]byte, err error) {
 		if err != nil {
 			return nil, err
 		}
-		all = slices.AppendSeq(all, slices.Chunk(table, recordBytes(x.format)))
+		all = slices.AppendSeq(slices.Grow(all, int(x.Objects)), slices.Chunk(table, recordBytes(x.format)))
 	}
 	return all, nil
 }
 
 // WriteCompleted is WritePack for one of the set's thin packs, whose bases may be anywhere in the set.
+// Meter, unless nil, is told of each step of the work, and its error ends it.
 func (s Set) WriteCompleted(base string, thin Pack, cache *pack.Cache, meter func(uint64) error) error {
 	// Most searches are for its own objects, so it is tried first, with its indexes in memory.
 	loaded := Pack{StoredPack: thin.StoredPack}
@@ -228,7 +248,7 @@ func (s Set) WriteCompleted(base string, thin Pack, cache *pack.Cache, meter fun
 	s.Packs = append(slices.DeleteFunc(slices.Clone(s.Packs), Among([]Pack{thin})), loaded)
 	source := s.Source(git.Format(thin.Format))
 	source.Cache, source.Meter = cache, meter
-	return s.Only(thin).WritePack(base, source)
+	return s.Only(loaded).writePack(base, source, meter)
 }
 
 // idsWithBases is IDs, followed by the objects outside the set to which its own are deltas.
@@ -237,11 +257,14 @@ func (s Set) idsWithBases() ([]git.ID, error) {
 	if err != nil {
 		return nil, err
 	}
-	listed := make(map[git.ID]bool, len(ids))
+	var steps loop.Steps
+	listed := map[git.ID]bool{} // To make room for all would be one long step.
 	for _, id := range ids {
+		steps.Take()
 		listed[id] = true
 	}
 	add := func(base git.ID) {
+		steps.Take()
 		if !base.IsZero() && !listed[base] {
 			listed[base], ids = true, append(ids, base)
 		}
@@ -265,9 +288,11 @@ func (p Pack) thinIDs() ([]git.ID, error) {
 	records, err := recordsOf(p.indexes)
 	size := git.Format(p.Format).Size()
 	offset := func(record []byte) uint64 { return binary.LittleEndian.Uint64(record[2*size+8:]) << 16 }
-	slices.SortFunc(records, func(a, b []byte) int { return cmp.Compare(offset(a), offset(b)) })
+	loop.Sort(records, func(a, b []byte) int { return cmp.Compare(offset(a), offset(b)) })
 	ids := make([]git.ID, len(records))
+	var steps loop.Steps
 	for i, record := range records {
+		steps.Take()
 		ids[i] = git.IDOf(record[:size])
 	}
 	return ids, err
@@ -275,13 +300,15 @@ func (p Pack) thinIDs() ([]git.ID, error) {
 
 // writeIndex sorts records, and writes them with their summary, which it returns.
 func writeIndex(out io.Writer, records [][]byte) (summary, error) {
-	slices.SortFunc(records, bytes.Compare)
+	loop.Sort(records, bytes.Compare)
 	objects := uint64(len(records))
 	s := make(summary, summaryBytes(objects))
 	var run []byte
+	var steps loop.Steps
 	next := 0
 	for bucket := range buckets(objects) {
 		for run = run[:0]; next < len(records) && bucketOf(records[next], objects) == bucket; next++ {
+			steps.Take()
 			s.filter(objects).Add(records[next])
 			run = append(run, records[next]...)
 		}
@@ -298,7 +325,7 @@ func writeIndex(out io.Writer, records [][]byte) (summary, error) {
 // indexesThatStay returns how many of a pack's indexes a new one for the added objects does not take in.
 func (p Pack) indexesThatStay(added Size) int {
 	// A busy repository has many full thin packs, and each new object is looked for in every index.
-	if (Size{p.Objects + added.Objects, p.Bytes + added.Bytes}).Exceeds(FullThinPack) {
+	if (Size{p.Objects + added.Objects, p.Bytes + added.Bytes}).Exceeds(p.capacity()) {
 		return 0
 	}
 	stay, objects := len(p.indexes), added.Objects
@@ -317,7 +344,7 @@ func (p Pack) indexesThatStay(added Size) int {
 // pack of that storage id, unless that is full or sealed. A repository has one fold at a time.
 func (s *Set) Fold(storageID uint64, format git.Format, sealed func(Pack) bool) (p Pack, err error) {
 	for _, p := range slices.Backward(s.Packs) {
-		if p.Thin() && p.StorageId == storageID && !p.Size().Exceeds(FullThinPack) && !sealed(p) {
+		if p.Thin() && p.StorageId == storageID && !p.IsFull() && !sealed(p) {
 			return s.appendTo(p)
 		}
 	}
