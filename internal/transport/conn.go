@@ -125,7 +125,7 @@ func (c *conn) writeDue(last bool) error {
 	watermark := p.t.watermark()
 	h.disk, h.starts, h.writes = watermark.GetDisk(), watermark.GetStarts(), watermark.GetWrites()
 	h.serving, h.leadsPeak = p.t.self.serving.Load(), loop.LeadsPeak()
-	h.report.Backlog, h.report.PeerRoundTrip = loop.Backlog(), p.t.monitor.RoundTrip()
+	h.report.Backlog, h.report.Busy, h.report.PeerRoundTrip = loop.Backlog(), loop.Busy(), p.t.monitor.PeerRoundTrip()
 	err := writeBatch(c.tls, &h, c.batch)
 	c.encoding.Store(false)
 	p.sent(c.batch)

@@ -73,6 +73,26 @@ func (h *header) bits() [5]*bool {
 	return [...]*bool{&h.ping, &h.report.Repairing, &h.afterOutage, &h.report.CutOff, &h.leadsPeak}
 }
 
+// The three highest bits of that byte have report.Busy, rounded up: none, 4 ms, 8 ms and so on to 256 ms. Release 0.8.0 says none.
+const (
+	busyShift, mostBusyCode = 5, 7
+	leastBusy               = 2 * time.Millisecond
+)
+
+func busyCode(busy time.Duration) (code byte) {
+	for code < mostBusyCode && busy > leastBusy<<code {
+		code++
+	}
+	return code
+}
+
+func busyOf(code byte) time.Duration {
+	if code == 0 {
+		return 0
+	}
+	return leastBusy << code
+}
+
 func (h *header) counts() [5]*uint64 {
 	return [...]*uint64{&h.disk, &h.starts, &h.writes, &h.serving, &h.heard}
 }
@@ -88,7 +108,7 @@ func (h *header) append(b []byte) []byte {
 	for _, d := range h.times() {
 		b = order.AppendUint64(b, uint64(*d))
 	}
-	var bits byte
+	bits := busyCode(h.report.Busy) << busyShift
 	for i, set := range h.bits() {
 		if *set {
 			bits |= 1 << i
@@ -108,7 +128,7 @@ func (h *header) read(r *bufio.Reader) error {
 	for _, d := range h.times() {
 		*d, b = time.Duration(order.Uint64(b)), b[8:]
 	}
-	h.messages = order.Uint32(b)
+	h.messages, h.report.Busy = order.Uint32(b), busyOf(b[4]>>busyShift)
 	for i, set := range h.bits() {
 		*set = b[4]&(1<<i) != 0
 	}

@@ -66,3 +66,18 @@ func FuzzBatch(f *testing.F) {
 		}
 	})
 }
+
+func TestAHeaderCarriesHowBusyItsSenderIsInBitsThatEarlierReleasesIgnore(t *testing.T) {
+	const ms = time.Millisecond
+	for busy, want := range map[time.Duration]time.Duration{0: 0, 2 * ms: 0, 3 * ms: 4 * ms, 20 * ms: 32 * ms, time.Hour: 256 * ms} {
+		sent, got := header{leadsPeak: true}, header{}
+		earlier := sent.append(nil)
+		sent.report.Busy = busy
+		wire := sent.append(nil)
+		require.NoError(t, got.read(bufio.NewReader(bytes.NewReader(wire))))
+		sent.report.Busy = want
+		require.Equal(t, sent, got)
+		wire[headerBytes-1] &= 1<<len(sent.bits()) - 1
+		require.Equal(t, earlier, wire)
+	}
+}

@@ -89,6 +89,7 @@ func New(opts Options) *Transport {
 	opts.Versions = cmp.Or(opts.Versions, protocol.WireVersions())
 	opts.Health = cmp.Or(opts.Health, health.Defaults())
 	t := &Transport{opts: opts, started: time.Now(), monitor: health.New(opts.Health), news: make(chan struct{}, 1)}
+	t.monitor.OwnBusy = loop.Busy
 	t.handshakes = make(chan struct{}, handshakesPerCore*runtime.GOMAXPROCS(0))
 	t.ctx, t.stop = context.WithCancel(context.Background())
 	t.self = t.peer(opts.Name)

@@ -55,6 +55,7 @@ type load struct {
 	pace
 	peak peak
 	idle idleMeter
+	busy busyMeter
 	// processors follows GOMAXPROCS.
 	processors   int
 	processorsAt time.Duration
@@ -92,11 +93,18 @@ func (l *load) noteBacklog(at, wait time.Duration) {
 	l.backlogAt.Store(int64(at))
 }
 
-func (s *scheduler) measure(at time.Duration) {
+// measure follows each poll. The one before ended at lastPoll.
+func (s *scheduler) measure(at, lastPoll time.Duration) {
 	l := &s.load
 	if at-l.measuredAt < backlogGap {
 		return
 	}
+	used := processorTime()
+	l.busy.look(at, busySample{
+		used: used, elapsed: at - l.measuredAt, processors: l.processors,
+		// Long work that gives way wakes the poller if there are events.
+		unpolled: max(at-max(lastPoll, time.Duration(gaveWayAt.Load())), 0), queued: at - min(at, s.queue.urgent.since()),
+	})
 	l.measuredAt = at
 	l.noteBacklog(at, at-s.queue.oldest(at))
 	s.lookForFlood(at)
@@ -109,7 +117,7 @@ func (s *scheduler) measure(at time.Duration) {
 		s.countProcessors(at)
 	}
 	if at-l.usedAt >= useGap && s.poller.isBusy() {
-		l.countRunners(at)
+		l.countRunners(at, used)
 	} else if !s.poller.isBusy() {
 		l.maxRunners, l.pace, l.peak = l.processors, thrifty, peak{}
 	}
@@ -124,10 +132,14 @@ func (s *scheduler) countProcessors(at time.Duration) {
 	}
 }
 
-func (l *load) countRunners(at time.Duration) {
+// processorTime returns how much the process has used.
+func processorTime() time.Duration {
 	var spec unix.Timespec
 	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_PROCESS_CPUTIME_ID, uintptr(unsafe.Pointer(&spec)), 0) // The arguments are valid.
-	used := time.Duration(spec.Nano())
+	return time.Duration(spec.Nano())
+}
+
+func (l *load) countRunners(at, used time.Duration) {
 	cores := float64(used-l.used) / float64(at-l.usedAt)
 	wanted := float64(l.worked) / float64(at-l.usedAt)
 	l.maxRunners = runnersFor(cores, wanted, l.processors)

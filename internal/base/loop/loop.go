@@ -13,6 +13,7 @@
 //	giveway.go   long work on one or two processors
 //	background.go  long work that rests while short work queues
 //	load.go      how long tasks wait, and how many runners there may be
+//	busy.go      how long the process's own work keeps messages waiting
 //	pace.go      how soon another runner starts
 //	peak.go      whether the machine is full of short work
 //	task.go      tasks, and the Signal that they wait for
@@ -312,11 +313,12 @@ func (s *scheduler) poll(at time.Duration) {
 	events := s.poller.wait(at, wakeAt, processors)
 	woken := s.poller.dispatch(events)
 	s.mu.Lock()
+	lastPoll := s.polledAt
 	s.polling, s.wakeAt, s.polledAt = false, 0, now()
 	for _, w := range woken {
 		s.wake(w, s.polledAt)
 	}
 	clear(woken)
-	s.measure(s.polledAt)
+	s.measure(s.polledAt, lastPoll)
 	s.fireTimers(s.polledAt)
 }

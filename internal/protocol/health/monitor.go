@@ -63,10 +63,12 @@ const (
 type Report struct {
 	// SyncDelay is how long its disk is taking over a durable write.
 	SyncDelay time.Duration
-	// PeerRoundTrip is its own monitor's RoundTrip. It shows a node that is near this process and far from its peers.
+	// PeerRoundTrip is its own monitor's. It shows a node that is near this process and far from its peers.
 	PeerRoundTrip time.Duration
 	// Backlog is how long its work waits for a thread.
 	Backlog time.Duration
+	// Busy is the longest that its own work, such as a collection, has just kept a message waiting.
+	Busy time.Duration
 	// Repairing says that it has many stale replicas.
 	Repairing bool
 	// CutOff is its own monitor's. It shows a node that answers this process, and can commit nothing.
@@ -87,7 +89,10 @@ const (
 type measure int
 
 const (
+	// roundTrip sets how long to wait for a node, and the limit for the next. No node is slow by it.
 	roundTrip measure = iota
+	// network is the part of a round trip that neither side's being busy explains.
+	network
 	peerRoundTrip
 	syncDelay
 	measures
@@ -144,6 +149,8 @@ func (n *node) patience() time.Duration {
 // Monitor is one process's view of the other nodes. It is safe for concurrent
 // use. Every now is from one monotonic clock.
 type Monitor struct {
+	// OwnBusy returns this process's Report.Busy. It may be replaced before the first use, and must not block.
+	OwnBusy  func() time.Duration
 	settings Settings
 
 	mu    sync.Mutex
@@ -159,7 +166,7 @@ type Monitor struct {
 
 // New returns a monitor to which every node is down.
 func New(settings Settings) *Monitor {
-	return &Monitor{settings: settings, nodes: map[string]*node{}, mediansAt: -window}
+	return &Monitor{OwnBusy: func() time.Duration { return 0 }, settings: settings, nodes: map[string]*node{}, mediansAt: -window}
 }
 
 func (m *Monitor) node(name string) *node {
@@ -216,6 +223,8 @@ func (m *Monitor) Observe(now time.Duration, name string, took time.Duration, re
 	n.sampledAt, n.report = now, report
 	if took > 0 {
 		n.series[roundTrip].add(now, took)
+		// Each side may have kept it waiting twice: to be read, and to be sent.
+		n.series[network].add(now, max(took-2*(report.Busy+m.OwnBusy()), 0))
 		n.meanRoundTrip += (min(took, 2*n.meanRoundTrip+SlowTick) - n.meanRoundTrip) / 8
 	}
 	n.series[peerRoundTrip].add(now, report.PeerRoundTrip)
@@ -243,7 +252,7 @@ func (m *Monitor) Observe(now time.Duration, name string, took time.Duration, re
 // classify moves the node between slow and not, and says so in v.
 func (m *Monitor) classify(now time.Duration, n *node, v *Verdict) {
 	cause := protocol.Steady
-	for kind := range measures {
+	for kind := network; kind < measures; kind++ {
 		s, limit := &n.series[kind], m.limit(kind)+n.excuse()
 		if s.latest() > limit {
 			n.lateUntil = max(n.lateUntil, s.latestAt()+lateFor+s.latest())
@@ -285,9 +294,13 @@ func causeOf(kind measure) protocol.Health {
 	return protocol.SlowNetwork
 }
 
+// limit holds a network to the others' whole round trips. Their being busy may explain more than it caused, and an idle node would then seem slow.
 func (m *Monitor) limit(kind measure) time.Duration {
-	if kind == syncDelay {
+	switch kind {
+	case syncDelay:
 		return 2*m.medians[kind] + m.settings.DiskMargin
+	case network:
+		kind = roundTrip
 	}
 	return 2*m.medians[kind] + m.settings.NetworkMargin
 }
@@ -387,4 +400,11 @@ func (m *Monitor) RoundTrip() time.Duration {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.medians[roundTrip]
+}
+
+// PeerRoundTrip is RoundTrip without the time that either side was busy. A node reports it.
+func (m *Monitor) PeerRoundTrip() time.Duration {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.medians[network]
 }

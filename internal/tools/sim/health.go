@@ -73,7 +73,7 @@ func (p *process) report() health.Report {
 		return health.Report{}
 	}
 	monitor := p.measuring.monitor
-	return health.Report{SyncDelay: p.disk.syncDelay(), PeerRoundTrip: monitor.RoundTrip(), Repairing: p.set.Replica.Repairing(), CutOff: monitor.CutOff()}
+	return health.Report{SyncDelay: p.disk.syncDelay(), PeerRoundTrip: monitor.PeerRoundTrip(), Repairing: p.set.Replica.Repairing(), CutOff: monitor.CutOff()}
 }
 
 // watchTrouble has a node report its trouble as the transport's sweep does, until it has none.
