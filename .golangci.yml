@@ -158,7 +158,7 @@ linters:
             - pkg: quorate/internal/config
             - pkg: quorate/internal/protocol
         roles: # These do no I/O and draw no random numbers, so that the simulator can run them.
-          files: ["**/internal/consensus/coordinator/**", "**/internal/consensus/replica/**", "**/internal/consensus/recovery/**", "**/internal/consensus/witness/**", "**/internal/consensus/policy/**", "**/internal/consensus/call/**", "**/internal/consensus/repair/**", "**/internal/protocol/**", "!$test"]
+          files: ["**/internal/consensus/coordinator/**", "**/internal/consensus/replica/**", "**/internal/consensus/recovery/**", "**/internal/consensus/witness/**", "**/internal/consensus/policy/**", "**/internal/consensus/call/**", "**/internal/consensus/idle/**", "**/internal/consensus/repair/**", "**/internal/protocol/**", "!$test"]
           deny:
             - pkg: os
             - pkg: net

@@ -32,7 +32,7 @@ type repo struct {
 	rowKey []byte
 	folder *objects.Folder
 	// state is nil until it is loaded.
-	state   atomic.Pointer[repoState]
+	state   stateCell
 	loading sync.Mutex
 
 	// The locks, in the order in which they are taken. Whoever removes packs or
@@ -54,6 +54,8 @@ type repo struct {
 	prunedAheadMs atomic.Int64
 
 	pins atomic.Int32
+	// use is one of the constants of resting.go.
+	use atomic.Int32
 	// written is the log address after its last write. Until that is applied, only the state has it.
 	written atomic.Uint64
 	// inFlightUntil, in Unix nanoseconds, is set by a push's check and cleared by the next publication.
@@ -91,6 +93,7 @@ func (s *Store) pin(name string) (*repo, error) {
 	if !found {
 		r = s.pinNew(name)
 	}
+	r.noteUse()
 	if st := r.state.Load(); st != nil {
 		if st.updates > newestUpdates {
 			r.shed()

@@ -13,8 +13,8 @@ import (
 // Row implements replica.Store. Its State is never nil.
 func (s *Store) Row(repo string) (*pb.Row, error) {
 	// If it is not in memory, the database is up to date.
-	if r, found := s.repos.Peek(repo); found && r.state.Load() != nil {
-		return r.state.Load().row, nil
+	if st := s.peek(repo); st != nil {
+		return st.row, nil
 	}
 	stored, _, err := s.loadRow(repo)
 	if err != nil {
@@ -25,8 +25,8 @@ func (s *Store) Row(repo string) (*pb.Row, error) {
 
 // Head returns the branch that HEAD points to in a repository with that row. It loads nothing, so a listing evicts nothing.
 func (s *Store) Head(repo string, row *pb.Row) (string, error) {
-	if r, found := s.repos.Peek(repo); found && r.state.Load() != nil {
-		return r.state.Load().headBranch()
+	if st := s.peek(repo); st != nil {
+		return st.headBranch()
 	}
 	stored := repoState{row: row, tables: refs.Tables{Refs: refs.Stored(s.db, s.contentsOf(repo))}}
 	return stored.headBranch()

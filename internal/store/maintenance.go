@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -137,7 +138,10 @@ func (s *Store) startMaintenance() {
 	s.purges.Serve(heavyWorkers)
 	s.workers.Go(s.scrubLoop)
 	s.workers.Go(s.reclaimLoop)
-	s.tasks.Every(time.Second, "measure", func() error { return errors.Join(s.measureSpace(), s.keepBallast()) })
+	s.tasks.Every(time.Second, "measure", func() error {
+		s.restIdle(math.MaxInt)
+		return errors.Join(s.measureSpace(), s.keepBallast())
+	})
 	var retention changeRetention
 	s.tasks.Every(trimChangesEvery, "changes", func() error { return retention.trim(s) })
 	s.tasks.Every(idleLifetime, "forget", s.forgetIdle)

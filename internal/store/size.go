@@ -27,10 +27,7 @@ type Size struct {
 
 // SizeOf measures a repository. It keeps nothing in memory, so measuring all evicts none.
 func (s *Store) SizeOf(name string) (size Size, err error) {
-	var st *repoState
-	if r, found := s.repos.Peek(name); found {
-		st = r.state.Load()
-	}
+	st := s.peek(name)
 	if st == nil {
 		if st, err = s.loadObjects(name); err != nil {
 			return size, err

@@ -43,6 +43,8 @@ type repoState struct {
 	era uint64
 	// rootsAhead is set only in the view of a pruneAhead, and is all that the prune keeps.
 	rootsAhead []git.ID
+	// encoded is set only inside a stateCell, where it stands for row and ancestors while the repository rests.
+	encoded []byte
 }
 
 type loggedEntry struct {

@@ -101,6 +101,7 @@ type Store struct {
 	findings   objects.Findings
 	// shortReadBytes is what all shortReads have reserved.
 	shortReadBytes atomic.Int64
+	awake          awakeRepos
 	// held maps a heldKey to a *heldPush.
 	held sync.Map
 

@@ -29,6 +29,8 @@ const (
 	Memtables Share = 60
 	// Repositories is the state, references and open packs of the repositories in use.
 	Repositories Share = 100
+	// Resting is for what the replica keeps of idle repositories, and again for what the coordinator keeps.
+	Resting Share = 20
 	// Objects is inflated objects.
 	Objects Share = 100
 	// Ancestry is the first-parent history of busy branches.

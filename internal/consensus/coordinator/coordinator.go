@@ -18,11 +18,11 @@
 package coordinator
 
 import (
-	"container/list"
 	"log/slog"
 	"time"
 
 	"quorate/internal/consensus/call"
+	"quorate/internal/consensus/idle"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
@@ -63,9 +63,8 @@ type Coordinator struct {
 	arrivals uint64
 	// heldBytes is the size of all unanswered submissions.
 	heldBytes int
-	// recent lists the settled repositories, last used first.
-	recent   list.List
-	sweeping bool
+	// recent lists the repositories of all terms.
+	recent *idle.List
 	// unadopted is the id of the last entry that too few replicas could record again, as when its only pack is damaged.
 	unadopted []byte
 	// packless is the id of the last such entry of whose packs every member lacked one.
@@ -79,7 +78,7 @@ type Coordinator struct {
 // New returns a coordinator that leads nothing until it is asked to.
 func New(o Options) *Coordinator {
 	c := &Coordinator{
-		Options: o, calls: call.NewTable(o.Env), terms: map[uint32]*term{},
+		Options: o, calls: call.NewTable(o.Env), terms: map[uint32]*term{}, recent: idle.NewList(o.Env),
 		claims: claimQueue{held: map[uint32]*pb.Epoch{}, doubted: map[string]bool{}},
 		moves:  moves{groups: map[uint32]bool{}, pacer: protocol.NewPacer(o.Env, o.BackgroundGap)}, pace: pace{late: map[string]bool{}},
 	}

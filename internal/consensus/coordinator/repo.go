@@ -10,16 +10,10 @@ import (
 	"quorate/internal/protocol/pb"
 )
 
-const (
-	// An idle repository is forgotten, at the price of settling it again.
-	idleFor   = time.Minute
-	maxRecent = 50_000
-	sweepGap  = time.Second
-	// maxWaiters bounds the resolves and advances that wait on one repository.
-	maxWaiters = 2 * maxRepoPushes
-)
+// maxWaiters bounds the resolves and advances that wait on one repository.
+const maxWaiters = 2 * maxRepoPushes
 
-// repo is one repository during one term.
+// repo is one repository during one term. What must outlive half a second without a use belongs in Rest.
 type repo struct {
 	coordinator *Coordinator
 	env         protocol.Env
@@ -58,23 +52,6 @@ type waiter struct {
 	done func()
 	// asker, if any, is refused should the term end first.
 	asker request
-}
-
-// repo returns a repository of the group.
-func (t *term) repo(name string) *repo {
-	r := t.repos[name]
-	if r == nil {
-		if t.repos == nil {
-			t.repos = map[string]*repo{}
-		}
-		r = &repo{coordinator: t.coordinator, env: t.env, term: t, name: name, pending: map[string]*push{}}
-		r.place = t.coordinator.recent.PushFront(r)
-		t.repos[name] = r
-		t.coordinator.sweepLater()
-	}
-	t.coordinator.recent.MoveToFront(r.place)
-	r.usedAt = t.env.Now()
-	return r
 }
 
 // proceed starts the ballots whose turn has come, and the next entry.
@@ -136,28 +113,4 @@ func (r *repo) abandon(why pb.Why) {
 	}
 	r.waiters = nil
 	r.coordinator.recent.Remove(r.place)
-}
-
-func (c *Coordinator) sweepLater() {
-	if c.sweeping || c.recent.Len() == 0 {
-		return
-	}
-	c.sweeping = true
-	c.Env.After(sweepGap, func() {
-		c.sweeping = false
-		now := c.Env.Now()
-		for range c.recent.Len() {
-			r := c.recent.Back().Value.(*repo)
-			if now.Sub(r.usedAt) < idleFor && c.recent.Len() <= maxRecent {
-				break
-			}
-			if r.phase == settling || r.proposal != nil || len(r.pending) > 0 {
-				c.recent.MoveToFront(r.place)
-				continue
-			}
-			c.recent.Remove(r.place)
-			delete(r.term.repos, r.name)
-		}
-		c.sweepLater()
-	})
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/consensus/idle"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
@@ -37,6 +38,7 @@ type term struct {
 	obstacle string
 	askers   []request
 	repos    map[string]*repo
+	resting  idle.Shelf
 	// banned holds the pushes that were resolved before they arrived.
 	banned map[string]bool
 	// restarts counts those that its members have told of.
@@ -231,6 +233,7 @@ func (t *term) end(why pb.Why) {
 		t.coordinator.Undecided.remove(t.repos[name])
 		t.repos[name].abandon(why)
 	}
+	t.coordinator.recent.Clear(&t.resting)
 	t.leaveMove()
 	t.leaveResets()
 }

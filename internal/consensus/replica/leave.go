@@ -57,7 +57,7 @@ func (g *group) member() bool {
 // Leave keeps trying to delete a group's data while the node is no longer a member. Holds says
 // whether the store has published anything of the group. It reports whether nothing is left.
 func (r *Replica) Leave(id uint32, holds bool) (gone bool) {
-	if g := r.groups[id]; !holds && (g == nil || g.promised.GetRound() == 0 && len(g.loaded) == 0) {
+	if g := r.groups[id]; !holds && (g == nil || g.promised.GetRound() == 0 && len(g.loaded)+g.resting.Len() == 0) {
 		return g == nil || !g.leaving
 	}
 	switch g := r.group(id); {
@@ -226,6 +226,7 @@ func (g *group) drop() {
 		for _, name := range slices.Sorted(maps.Keys(g.loaded)) {
 			g.loaded[name].evict()
 		}
+		g.replica.recent.Clear(&g.resting)
 		g.left(err)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/consensus/idle"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
@@ -26,6 +27,8 @@ type group struct {
 	// loaded holds the repositories in memory, and writes counts those that are being written or repaired.
 	loaded map[string]*repo
 	writes int
+	// resting has the repositories that have left loaded for being idle.
+	resting idle.Shelf
 	// securing is the last SecureAll, until the replica holds all that it names.
 	securing *securing
 	departure

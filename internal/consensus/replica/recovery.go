@@ -81,6 +81,9 @@ func (r *Replica) Promise(group uint32, epoch *pb.Epoch) (durable bool) {
 func (r *Replica) Position(name string) uint64 {
 	if p := r.repos[name]; p != nil {
 		return p.published()
+	} else if resting, found := r.resting(name); found {
+		state, _ := stateOf(resting)
+		return state.Position
 	}
 	return 0
 }

@@ -21,7 +21,7 @@ func (r *Replica) Refill(ahead []*pb.Summary, source string) { r.refill(ahead, s
 func (r *Replica) refill(ahead []*pb.Summary, source string, first bool) {
 	isAlone := len(ahead)+r.refills.Len() == 1 // A batch of one would save nothing.
 	for _, s := range ahead {
-		if p := r.repos[s.Repo]; !isAlone && (p == nil || p.row == nil || p.fitsBatch()) {
+		if p := r.inMemory(s.Repo); !isAlone && (p == nil || p.row == nil || p.fitsBatch()) {
 			lineage := r.Map.Config(r.Map.Group(s.Repo)).GetLineage()
 			r.refills.Add(s.Repo, repair.Ahead{Position: s.Position, ID: s.Id, Lineage: lineage}, source, first)
 		}

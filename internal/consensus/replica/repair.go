@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"quorate/internal/consensus/call"
+	"quorate/internal/consensus/idle"
 	"quorate/internal/consensus/repair"
 	"quorate/internal/git"
 	"quorate/internal/protocol"
@@ -380,12 +381,17 @@ func (r *Replica) Learn(ahead *pb.Summary, source string) {
 	p.advance()
 }
 
-// Recent implements repair.Replica. A repository that has changed within idleFor is still in memory, unless there are too many.
+// Recent implements repair.Replica. A repository that has changed within idle.ForgetAfter is still in memory, unless there are too many.
 func (r *Replica) Recent(group uint32) (recent []*pb.Summary) {
-	since := r.Env.Now().Add(-idleFor)
+	since := r.Env.Now().Add(-idle.ForgetAfter)
 	for name, p := range r.group(group).loaded {
 		if p.progress.publishedAt.After(since) {
 			recent = append(recent, &pb.Summary{Repo: name, Position: p.published(), Id: p.row.State.GetId()})
+		}
+	}
+	for name, resting := range r.recent.All(&r.group(group).resting) {
+		if state, publishedAt := stateOf(resting); publishedAt.After(since) {
+			recent = append(recent, &pb.Summary{Repo: name, Position: state.Position, Id: state.Id})
 		}
 	}
 	slices.SortFunc(recent, func(a, b *pb.Summary) int { return strings.Compare(a.Repo, b.Repo) })
@@ -403,7 +409,7 @@ func (r *Replica) Repaired() uint64 { return r.repaired }
 
 // Reached implements repair.Replica.
 func (r *Replica) Reached(name string, position uint64) bool {
-	p := r.repos[name]
+	p := r.inMemory(name)
 	if p == nil {
 		return !r.refills.Has(name)
 	}

@@ -10,6 +10,7 @@
 //	replay.go   entries whose runs it missed
 //	sweep.go    timeouts
 //	span.go     committed entries, taken many at a time (rule 13)
+//	idle.go     repositories that are not in use
 //	task.go     work away from the events
 //	read.go     positions and reads                     (rule 12)
 //	repair.go   catching up, and snapshots              (rules 13, 14)
@@ -26,12 +27,12 @@
 package replica
 
 import (
-	"container/list"
 	"errors"
 	"log/slog"
 
 	"quorate/internal/base/memory"
 	"quorate/internal/consensus/call"
+	"quorate/internal/consensus/idle"
 	"quorate/internal/consensus/recovery"
 	"quorate/internal/consensus/repair"
 	"quorate/internal/protocol"
@@ -80,16 +81,15 @@ type Replica struct {
 	calls  *call.Table
 	groups map[uint32]*group
 	repos  map[string]*repo
-	// recent lists the repositories in memory, last used first.
-	recent list.List
+	// recent lists the repositories in memory. Those that rest are not in repos.
+	recent *idle.List
 	// watched holds the repositories with something that may need a timeout.
 	watched map[string]*repo
 	// sweeper is set while watched is not empty.
-	sweeper  protocol.Timer
-	sweeps   sweeps
-	evicting bool
-	repairs  *repair.Queue
-	refills  *repair.Refills
+	sweeper protocol.Timer
+	sweeps  sweeps
+	repairs *repair.Queue
+	refills *repair.Refills
 	// setBack holds the repositories whose repair has had a setback, and perhaps some that have since got over it.
 	setBack map[string]*repo
 	// repaired counts the replicas that the queue has made current.
@@ -114,7 +114,7 @@ type Replica struct {
 // New returns a replica, which starts to finish what its store left unfinished.
 func New(o Options) *Replica {
 	r := &Replica{
-		Options: o, calls: call.NewTable(o.Env),
+		Options: o, calls: call.NewTable(o.Env), recent: idle.NewList(o.Env),
 		groups: map[uint32]*group{}, repos: map[string]*repo{}, watched: map[string]*repo{}, disks: map[string]uint64{},
 		setBack: map[string]*repo{}, departures: departures{spareAt: map[uint32]uint64{}},
 	}

@@ -11,17 +11,10 @@ import (
 	"quorate/internal/protocol/pb"
 )
 
-const (
-	// failurePause spaces attempts on a disk that fails.
-	failurePause = 250 * time.Millisecond
+// failurePause spaces attempts on a disk that fails.
+const failurePause = 250 * time.Millisecond
 
-	// An idle repository is forgotten, at the price of reading its row again.
-	idleFor   = time.Minute
-	maxRecent = 50_000
-	evictGap  = time.Second
-)
-
-// repo is one repository while it is in use.
+// repo is one repository while it is in use. What must outlive half a second without a use belongs in mayRest.
 type repo struct {
 	progress progress
 
@@ -47,8 +40,8 @@ type repo struct {
 	runBytes int
 	// waiters is in order of position, and then of arrival.
 	waiters []waiter
-	// reads counts those being served.
-	reads int
+	// reads counts those being served, and looks the other tasks that view the repository.
+	reads, looks int
 	// busy is set while the one write, replay or copy is in progress.
 	busy bool
 	// pausedUntil holds back the next of those after a failure.
@@ -63,7 +56,7 @@ type repo struct {
 	sweepTick uint64
 
 	usedAt time.Time
-	place  *list.Element // Nil once the repository is forgotten.
+	place  *list.Element // Nil once the repository rests or is forgotten.
 }
 
 // waiter waits for the replica to be sound and to have published a position.
@@ -75,29 +68,6 @@ type waiter struct {
 	// evenDiverged is set if the replica need not be sound.
 	evenDiverged bool
 	done         func(reached bool)
-}
-
-func (r *Replica) repo(name string) *repo {
-	p := r.repos[name]
-	if p == nil {
-		p = &repo{replica: r, env: r.Env, name: name, group: r.group(r.Map.Group(name))}
-		p.place = r.recent.PushFront(p)
-		r.repos[name] = p
-		if p.group.loaded == nil {
-			p.group.loaded = map[string]*repo{}
-		}
-		p.group.loaded[name] = p
-		if ahead, source := r.refills.Find(name); ahead != nil {
-			p.lineage, p.usedAt = ahead.Lineage, r.Env.Now()
-			p.learn(ahead.Position, ahead.ID, source)
-		}
-		r.evictLater()
-		p.load()
-	}
-	r.recent.MoveToFront(p.place)
-	p.usedAt = r.Env.Now()
-	p.followLineage()
-	return p
 }
 
 // followLineage has the survivor of a reopened group forget the commits that were lost with the others.
@@ -217,45 +187,4 @@ func (r *Replica) Await(name string, position uint64, done func(reached bool)) {
 func (r *Replica) failed(step, repo string, err error) {
 	failures.WithLabelValues(step).Inc()
 	failureLog.Do(func() { r.Log.Error("the replica could not "+step, "repo", repo, "error", err) })
-}
-
-func (r *Replica) evictLater() {
-	if r.evicting || r.recent.Len() == 0 {
-		return
-	}
-	r.evicting = true
-	r.Env.After(evictGap, func() {
-		now := r.Env.Now()
-		for range r.recent.Len() {
-			p := r.recent.Back().Value.(*repo)
-			if now.Sub(p.usedAt) < idleFor && r.recent.Len() <= maxRecent {
-				break
-			}
-			if p.row == nil || p.busy || r.watched[p.name] != nil || r.repairs.Has(p.name) || p.repair.inBatch {
-				r.recent.MoveToFront(p.place)
-			} else {
-				p.evict()
-			}
-		}
-		r.evicting = false
-		r.evictLater()
-	})
-}
-
-func (p *repo) evict() {
-	if p.place == nil {
-		return
-	}
-	p.replica.recent.Remove(p.place)
-	p.place = nil
-	delete(p.group.loaded, p.name)
-	if len(p.group.loaded) == 0 {
-		p.group.loaded = nil // An idle group costs no memory.
-	}
-	delete(p.replica.repos, p.name)
-	p.unwatch()
-	p.replica.repairs.Remove(p.name)
-	p.replica.resume(&p.inbox, p.replica.abstain)
-	p.release(false, func(waiter) bool { return true })
-	p.discardAll()
 }

@@ -49,7 +49,7 @@ func (g *group) secureAll(req request) {
 		s := &securing{req: req, lacking: map[string]uint64{}}
 		var empty []*pb.Summary
 		for _, wanted := range req.GetSecureAll().Repos {
-			own, p := stored[wanted.Repo], r.repos[wanted.Repo]
+			own, p := stored[wanted.Repo], r.inMemory(wanted.Repo)
 			held := own.GetPosition() >= wanted.Position && !own.GetDiverged()
 			if p != nil && p.row != nil { // It may have been written since the listing.
 				held = p.satisfies(waiter{position: wanted.Position})

@@ -18,6 +18,7 @@ type ticking struct {
 }
 
 func (e *ticking) Now() time.Time               { return e.now }
+func (*ticking) After(time.Duration, func())    {}
 func (*ticking) Random() uint64                 { return 1 }
 func (*ticking) NewTimer(func()) protocol.Timer { return unset{} }
 
@@ -33,7 +34,7 @@ func TestRepositoriesThatOnlyKeepEntriesAreSeldomSwept(t *testing.T) {
 	r := New(Options{Env: env, Map: cluster})
 	for i := range repos {
 		p := &repo{replica: r, env: env, name: fmt.Sprint(i), group: r.group(0), row: &pb.Row{State: &pb.State{Position: 1}}}
-		p.place = r.recent.PushFront(p)
+		p.place = r.recent.Add(p)
 		require.NotNil(t, p.accept(&pb.EntryWithPacks{Entry: &pb.Entry{Position: 5}}))
 	}
 	sweeps := cluster.CountReads()

@@ -76,7 +76,9 @@ func (r *Replica) write(fn func() error, done func(error)) {
 
 // look is work on a view of the repository.
 func look[T any](p *repo, fn func(View) (T, error), done func(T, error)) {
+	p.looks++
 	work(p.replica, p.name, func() (T, error) { return inView(p, fn) }, func(value T, err error) {
+		p.looks--
 		p.noteDamage(err)
 		done(value, err)
 	})

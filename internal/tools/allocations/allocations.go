@@ -17,8 +17,8 @@ const racePercent = 18
 // Count is what has been allocated.
 type Count struct {
 	Objects, Bytes int64
-	// Kept is the bytes that are still in use.
-	Kept int64
+	// Kept is the bytes that are still in use, and KeptObjects the objects.
+	Kept, KeptObjects int64
 }
 
 // Meter counts the allocations of the packages whose paths start with some prefixes, and of all that they call but a test's stand-ins.
@@ -38,7 +38,7 @@ func (m *Meter) Of(do func()) Count {
 	before := m.total()
 	do()
 	after := m.total()
-	return Count{after.Objects - before.Objects, after.Bytes - before.Bytes, after.Kept - before.Kept}
+	return Count{after.Objects - before.Objects, after.Bytes - before.Bytes, after.Kept - before.Kept, after.KeptObjects - before.KeptObjects}
 }
 
 // Least returns the objects that the cheapest of many calls allocates. So it leaves out empty pools, and maps that grow.
@@ -78,7 +78,8 @@ func (m *Meter) total() (sum Count) {
 			m.counted[record.Stack0] = counted
 		}
 		if counted {
-			sum = Count{sum.Objects + record.AllocObjects, sum.Bytes + record.AllocBytes, sum.Kept + record.InUseBytes()}
+			sum.Objects, sum.Bytes = sum.Objects+record.AllocObjects, sum.Bytes+record.AllocBytes
+			sum.Kept, sum.KeptObjects = sum.Kept+record.InUseBytes(), sum.KeptObjects+record.InUseObjects()
 		}
 	}
 	return sum
