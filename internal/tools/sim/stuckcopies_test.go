@@ -83,17 +83,36 @@ func TestALearnerThatGetsNoFurtherSaysSo(t *testing.T) {
 	}
 }
 
-// C has missed 400 entries, and takes 400 ms over each.
-func TestAReplicaThatIsSlowButGainingReportsNoLag(t *testing.T) {
-	s := newScene(t)
+// longCopies takes three minutes over each snapshot.
+type longCopies struct {
+	replica.Peers
+	copier *process
+}
+
+func (p longCopies) Snapshot(node, repo string, mine *pb.Row) (*pb.Snapshot, error) {
+	snapshot, err := p.Peers.Snapshot(node, repo, mine)
+	p.copier.sleep(3 * time.Minute)
+	return snapshot, err
+}
+
+func TestAReplicaWhoseLagGrowsDuringALongCopyReportsNone(t *testing.T) {
+	s, gains := newScene(t), &replica.Gains{}
+	s.jam(traffic{to: s.c})
 	s.create(s.a)
-	s.jam(traffic{to: s.c, kind: runs}, traffic{to: s.c, kind: records}, traffic{to: s.c, kind: kind[*pb.Message_Pulled]()})
-	s.pushAndDelete(200)
-	s.jams, s.runsTake = nil, 400*time.Millisecond
-	gains := &replica.Gains{}
-	require.Empty(t, s.lagsOf(s.c, gains, time.Minute))
-	require.Less(t, s.c.disk.copyOf(s.r.name).position(), s.r.head().Position)
-	require.Empty(t, s.lagsOf(s.c, gains, 3*time.Minute))
+	s.pushAndDelete(1)
+	s.wait(moment)
+	for _, source := range []*machine{s.a, s.b} {
+		source.disk.alter(s.r, func(held *stored) { held.entries = nil })
+	}
+	s.jams = nil
+	s.c.process.set.Replica.Peers = longCopies{s.c.process.set.Replica.Peers, s.c.process}
+	for look := range 40 {
+		s.pushAndDelete(1)
+		require.Empty(t, s.lagsOf(s.c, gains, 6*time.Second))
+		if look == 20 {
+			require.Zero(t, s.c.disk.copyOf(s.r.name).position(), "it is still being copied")
+		}
+	}
 	require.Equal(t, s.r.head().Position, s.c.disk.copyOf(s.r.name).position())
 }
 
