@@ -1,8 +1,10 @@
 package lfs
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,8 +17,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/api/types"
 	"quorate/internal/protocol"
-	"quorate/internal/tools/knownissue"
 	"quorate/test/harness"
 )
 
@@ -200,14 +202,38 @@ func TestARestoreBringsBackADroppedFileOnlyIfAReferenceLeadsToIt(t *testing.T) {
 	requireStored(t, c, "named late", "since")
 }
 
-// The gateway's folder stays where it is, as its files would keep their inodes on a copied disk.
+// reboot makes a stopped gateway's state folder look as it does under another boot of a kernel, and leaves every inode as it is.
+func reboot(t *testing.T, c *harness.Cluster, gateway string) {
+	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	require.NoError(t, err)
+	names, err := filepath.Glob(filepath.Join(c.Dir, "state", gateway, "lfs-*"))
+	require.NoError(t, err)
+	for _, name := range names {
+		noted, err := os.ReadFile(name)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(name, bytes.ReplaceAll(noted, boot, []byte("another boot\n")), 0o600))
+	}
+}
+
+// awaitNames waits until so many gateways have shown themselves in the store.
+func awaitNames(t *testing.T, c *harness.Cluster, gateways int) {
+	require.Eventually(t, func() bool {
+		names, _ := filepath.Glob(filepath.Join(c.Dir, "lfs", "@store", "runs", "*", "run-*"))
+		return len(names) == gateways
+	}, harness.Timeout, 20*time.Millisecond)
+}
+
+// The gateways' folders stay where they are, as their files would keep their inodes on a copied disk.
 func TestACopyOfWholeDisksDeletesNothingWhileTheOriginalIsStopped(t *testing.T) {
 	t.Parallel()
-	c, original := harness.Start(t, "--gateways=1", "--controls=1"), t.TempDir()
+	c, original := harness.Start(t, "--gateways=2", "--controls=1"), t.TempDir()
 	c.NewRepo("app")
-	lfs := c.LFS(c.Token, 0, "app")
-	lfs.Upload("the original needs this")
-	c.Kill("gateway1")
+	c.LFS(c.Token, 0, "app").Upload("the original needs this")
+	awaitNames(t, c, 2)
+	for _, name := range []string{"gateway1", "gateway2"} {
+		c.Kill(name)
+		reboot(t, c, name)
+	}
 	for _, name := range []string{"control1", "node1", "node2", "node3"} {
 		c.Kill(name)
 		require.NoError(t, os.Rename(filepath.Join(c.Dir, name), filepath.Join(original, name)))
@@ -215,10 +241,26 @@ func TestACopyOfWholeDisksDeletesNothingWhileTheOriginalIsStopped(t *testing.T) 
 	}
 	c.Up()
 	c.Quorate("repo", "purge", "app", "--yes")
-	c.Try("repo", "erase", "app", strings.Repeat("1", 40), "--yes")
-	var broken error
-	if len(storedFiles(t, c)) == 0 {
-		broken = errors.New("the copy has deleted the original's file")
+	erase := c.Try("repo", "erase", "app", strings.Repeat("1", 40), "--yes")
+	requireStored(t, c, "the original needs this")
+	require.NotZero(t, erase.Code)
+	require.Contains(t, erase.Stdout, filepath.Join("@store", "runs"))
+}
+
+func TestGatewaysThatRebootOneAtATimeGoOnDeleting(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, "--gateways=2")
+	for _, repo := range []string{"gateway1", "gateway2"} {
+		c.NewRepo(repo)
+		c.LFS(c.Token, 0, repo).Upload(repo)
+		c.Quorate("repo", "purge", repo, "--yes")
 	}
-	knownissue.Expect(t, "lfs-copy-of-disks-erases-real-files", "has deleted", broken)
+	awaitNames(t, c, 2)
+	for i, name := range []string{"gateway1", "gateway2"} {
+		c.Kill(name)
+		reboot(t, c, name)
+		c.Up()
+		c.LFS(c.Token, i, name).Call("POST "+types.LFSEraseCall, "{}", types.TransferHeader, "1").Is(http.StatusOK)
+	}
+	requireStored(t, c)
 }

@@ -6,19 +6,15 @@ package lfs
 //
 // The original's names are known to a copy that was made after they were drawn. So a gateway draws another when it finds its name
 // gone or a stranger's beside it, and nobody deletes a file until the others have had the time to do so. An original that is stopped
-// cannot answer. For that case a gateway whose state folder has been copied disowns the names that came with it.
+// cannot answer, and witness.go is for that case.
 
 import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
-	"os"
 	"path"
-	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"quorate/internal/base/bucket"
@@ -33,8 +29,6 @@ const (
 	keptRuns = 16
 	// answerTime is how long the gateways of another copy may take to notice a name.
 	answerTime = 2*watchGap + time.Second
-	// placeFile is in the state folder, and has the number of its own inode.
-	placeFile = "lfs-place"
 )
 
 // run is this gateway's name in the store.
@@ -75,25 +69,19 @@ func (s *Store) showRun(ctx context.Context, store bucket.Files) error {
 	if err != nil {
 		return err
 	}
+	if err := s.takeSeat(ctx, len(all) == 0); err != nil {
+		return err
+	}
 	if s.run.answered = s.run.answered && len(strangers) > 0; slices.Contains(all, s.run.name) && s.run.answered == (len(strangers) > 0) {
 		return nil
 	}
-	place, copied, err := checkPlace(filepath.Join(s.State, placeFile))
-	if err != nil {
-		return err
-	}
 	name, earlier := runPrefix+s.Gateway+"-"+rand.Text(), []string(nil)
 	err = s.runs.Note(ctx, s.Gateway, func(names []string) []string {
-		if earlier = names; copied {
-			earlier = nil
-		}
+		earlier = names
 		return append(slices.Clone(earlier[max(len(earlier)-keptRuns+1, 0):]), name)
 	})
 	if err == nil {
 		err = store.Stream(ctx, path.Join(s.runFolder(), name), strings.NewReader(""), 0)
-	}
-	if err == nil && copied {
-		err = os.WriteFile(filepath.Join(s.State, placeFile), place, 0o600)
 	}
 	if err != nil {
 		return err
@@ -109,44 +97,36 @@ func (s *Store) showRun(ctx context.Context, store bucket.Files) error {
 	return err
 }
 
-// checkPlace returns what the file should hold, and whether it holds what another file did. It fills one that is new.
-func checkPlace(name string) (place []byte, copied bool, _ error) {
-	file, err := os.OpenFile(name, os.O_RDWR|os.O_CREATE, 0o600)
-	if err != nil {
-		return nil, false, err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return nil, false, err
-	}
-	place = fmt.Appendln(nil, info.Sys().(*syscall.Stat_t).Ino)
-	if info.Size() == 0 {
-		_, err = file.Write(place)
-		return place, false, err
-	}
-	noted, err := os.ReadFile(name)
-	return place, string(noted) != string(place), err
+// copyError says that the cluster has a copy or is one, or else that it cannot tell. It names the folder of the gateways' names.
+type copyError struct {
+	location    string
+	unconfirmed bool
 }
 
-// copyError names a file that a copy of the cluster has left in the store.
-type copyError struct{ location string }
-
 func (e copyError) Error() string {
+	if e.unconfirmed {
+		return "every gateway's machine has restarted or changed, so this cluster may be a copy of another's disks: " +
+			"if no other copy uses the store, delete " + e.location
+	}
 	return "a cluster that was started from a copy of the same disks uses the store too: once only one is left, delete " + e.location
 }
 
-// checkNoCopy fails with a copyError if a copy of the cluster has shown itself.
+// checkNoCopy fails with a copyError if a copy of the cluster has shown itself, or if this gateway cannot be confirmed.
 func (s *Store) checkNoCopy(ctx context.Context, store bucket.Files) error {
 	if err := s.showRun(ctx, store); err != nil {
 		return err
+	}
+	if confirmed, err := s.awaitWitness(ctx); err != nil {
+		return err
+	} else if !confirmed {
+		return copyError{store.Location(s.runFolder()), true}
 	}
 	_, strangers, err := s.listRuns(ctx, store)
 	if err == nil && len(strangers) > 0 { // This gateway's rows may be behind another's.
 		err = s.runs.Refresh(ctx, "")
 	}
 	if strangers = s.unknownOf(strangers); err == nil && len(strangers) > 0 {
-		err = copyError{store.Location(s.runFolder())}
+		err = copyError{location: store.Location(s.runFolder())}
 	}
 	return err
 }
@@ -154,8 +134,8 @@ func (s *Store) checkNoCopy(ctx context.Context, store bucket.Files) error {
 // warnOfSharing returns words to follow a file's location if any other cluster uses the store.
 func (s *Store) warnOfSharing(ctx context.Context, store bucket.Files) (string, error) {
 	others, err := s.others(ctx, store)
-	_, strangers, failure := s.listRuns(ctx, store)
-	if len(strangers) > 0 {
+	names, strangers, failure := s.listRuns(ctx, store)
+	if len(strangers) > 0 || len(names) > 0 && !s.presentSeat().confirmed {
 		return " (which a copy of this cluster may need: see " + store.Location(s.runFolder()) + ")", nil
 	} else if len(others) > 0 {
 		return " (which another cluster on this store may need)", nil

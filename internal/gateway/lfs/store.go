@@ -39,9 +39,11 @@ type Store struct {
 	searchAgain sync.Once
 	enrolled    atomic.Bool
 
-	runs  *clustermap.Table[[]string]
-	runMu sync.Mutex
-	run   run
+	runs      *clustermap.Table[[]string]
+	questions *clustermap.Table[question]
+	runMu     sync.Mutex
+	run       run
+	seat      seat
 
 	lists listCache
 	seen  atomic.Pointer[sighting]
@@ -75,6 +77,7 @@ func NewStore(location string) *Store {
 func (s *Store) Join(m Membership) {
 	s.Membership = m
 	s.marks, s.runs = clustermap.NewTable[string](m.Control, clustermap.LFSTable), clustermap.NewTable[[]string](m.Control, runTable)
+	s.questions = clustermap.NewTable[question](m.Control, witnessTable)
 }
 
 // Check says why the store cannot be opened, if the gateway has one.
@@ -163,12 +166,15 @@ func (s *Store) look(ctx context.Context) (marks []string, _ error) {
 	}
 	defer store.Close()
 	if _, inUse := s.recordedMark(); !inUse {
+		if err := s.takeSeatIfUnused(ctx, store); err != nil {
+			slog.Debug("this gateway is not yet confirmed in the store of Git LFS", "error", err)
+		}
 		return s.ensureMarks(ctx, store, false)
 	} else if err := s.checkMark(ctx, store); err != nil {
 		return nil, err
 	}
-	// Neither keeps this gateway from serving, and whoever depends on one makes it again. A follower may have no right to write.
-	if err := errors.Join(s.enrol(ctx, store), s.showRun(ctx, store)); err != nil {
+	// None keeps this gateway from serving, and whoever depends on one makes it again. A follower may have no right to write.
+	if err := errors.Join(s.enrol(ctx, store), s.showRun(ctx, store), s.confirmOthers(ctx)); err != nil {
 		slog.Debug("this gateway is not yet registered in the store of Git LFS", "error", err)
 	}
 	return nil, nil
