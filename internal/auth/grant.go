@@ -56,8 +56,29 @@ type Grant struct {
 	// Issuers are the subjects of the tokens by which the grant was made, from the first admin's down.
 	// An admin may name any subject, so these say whose word it is. Access sets them.
 	Issuers []string `json:"issued_by,omitempty"`
+	// only, unless nil, ends the grant with one repository.
+	only *RepoID
 	// credential is set once a client's token or key has been verified. A forge's user has none.
 	credential *pb.Credential
+}
+
+// RepoID tells a repository from any other that has its name, before or after it. No rename, undelete or restore changes it.
+type RepoID struct {
+	Stored    string `json:"stored"`
+	StorageID uint64 `json:"storage"`
+}
+
+// RepoIDOf returns that of the repository in the row with a stored name.
+func RepoIDOf(stored string, meta *pb.Meta) *RepoID {
+	return &RepoID{stored, meta.GetStorageId()}
+}
+
+// Only returns the one repository that g is for, or nil if g goes by names alone.
+func (g *Grant) Only() *RepoID { return g.only }
+
+// IsFor reports whether g may be used on the row with a stored name. Allows must say so too.
+func (g *Grant) IsFor(stored string, meta *pb.Meta) bool {
+	return g.only == nil || *g.only == *RepoIDOf(stored, meta)
 }
 
 // Credential returns what the replicas need to tell that the grant has been revoked, or nil.

@@ -32,7 +32,7 @@ func TestAWebhooksTokenGetsTheNewestKeyThatHasSpread(t *testing.T) {
 	access, first := authtest.NewAccess(t)
 	requireKey := func(wanted string) {
 		t.Helper()
-		token, err := access.IssueForPush("app", time.Minute, false)
+		token, err := access.IssueForPush("app", nil, time.Minute, false)
 		require.NoError(t, err)
 		require.Equal(t, wanted, token.Key)
 	}

@@ -79,6 +79,7 @@ type claims struct {
 	Push        bool         `json:"push,omitempty"`
 	Hooks       bool         `json:"hooks,omitempty"`
 	MakersAdmin [][]string   `json:"makers_admin,omitempty"`
+	Only        *RepoID      `json:"only,omitempty"`
 }
 
 // Access checks and issues a cluster's tokens and SSH keys. It is safe for concurrent use.
@@ -201,7 +202,7 @@ func (a *Access) parse(secret string) (*Token, error) {
 	} else if c.ExpiresAt == nil {
 		return nil, errNotValid
 	}
-	grant := Grant{Subject: c.Subject, Repo: c.Repo, Scope: c.Scope, Refs: c.Refs, Also: c.Also, Issuers: c.Issuers}
+	grant := Grant{Subject: c.Subject, Repo: c.Repo, Scope: c.Scope, Refs: c.Refs, Also: c.Also, Issuers: c.Issuers, only: c.Only}
 	if grant.Issuers == nil { // Tokens of the first version name only their issuers' ids.
 		for _, id := range c.Ancestors {
 			grant.Issuers = append(grant.Issuers, "token "+id)
@@ -258,13 +259,13 @@ func (a *Access) Issue(parent *Token, grant Grant, ttl time.Duration) (*Issued, 
 	return a.issue(parent, Token{Grant: grant}, ttl)
 }
 
-// IssueReader makes a token that reads one repository as parent does, under its subject, and ends with it at the latest.
+// IssueReader makes a token that reads one repository as parent does, under its subject, and ends with either at the latest.
 // Any scope may make one, since it can neither write nor make another.
-func (a *Access) IssueReader(parent *Token, repo string, ttl time.Duration, forHooks bool) (*Issued, error) {
+func (a *Access) IssueReader(parent *Token, repo string, only *RepoID, ttl time.Duration, forHooks bool) (*Issued, error) {
 	if !parent.Allows(repo, Read) {
 		return nil, fmt.Errorf("%w: this token may not read %s", ErrForbidden, repo)
 	}
-	return a.issue(parent, Token{Grant: Grant{Subject: parent.Subject, Repo: repo, Scope: Read}, ForHooks: forHooks}, ttl)
+	return a.issue(parent, Token{Grant: Grant{Subject: parent.Subject, Repo: repo, Scope: Read, only: only}, ForHooks: forHooks}, ttl)
 }
 
 func (a *Access) issue(parent *Token, child Token, ttl time.Duration) (*Issued, error) {
@@ -309,12 +310,12 @@ func (t *Token) delegate(grant *Grant) error {
 
 // IssueForPush makes the token with which a pre-receive webhook reads a repository, and a push that is held under the token's id.
 // The cluster's own webhook gets one with ForHooks.
-func (a *Access) IssueForPush(repo string, ttl time.Duration, forHooks bool) (*Issued, error) {
+func (a *Access) IssueForPush(repo string, only *RepoID, ttl time.Duration, forHooks bool) (*Issued, error) {
 	key, err := a.ownKey()
 	if err != nil {
 		return nil, err
 	}
-	grant := Grant{Subject: "pre-receive", Repo: repo, Scope: Read}
+	grant := Grant{Subject: "pre-receive", Repo: repo, Scope: Read, only: only}
 	return sign(key, Token{Grant: grant, Expires: a.now().Add(ttl + time.Second), InspectsPush: true, ForHooks: forHooks})
 }
 
@@ -362,7 +363,7 @@ func sign(key ed25519.PrivateKey, t Token) (*Issued, error) {
 	unsigned := jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims{
 		RegisteredClaims: jwt.RegisteredClaims{ID: t.ID, Subject: t.Subject, ExpiresAt: jwt.NewNumericDate(t.Expires)},
 		Repo:             t.Repo, Scope: t.Scope, Refs: t.Refs, Also: t.Also, Ancestors: t.ancestors, Keys: t.makersKeys, Push: t.InspectsPush, Issuers: t.Issuers,
-		MakersAdmin: t.makersAdmin, Hooks: t.ForHooks,
+		MakersAdmin: t.makersAdmin, Hooks: t.ForHooks, Only: t.only,
 	})
 	unsigned.Header = map[string]any{"alg": jwt.SigningMethodEdDSA.Alg(), "kid": t.Key}
 	secret, err := unsigned.SignedString(key)

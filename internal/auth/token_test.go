@@ -181,7 +181,7 @@ func TestNothingMadeWithALeakedTokenOutlivesTheOtherKeys(t *testing.T) {
 	for i := range 4 { // Children and grandchildren.
 		held = append(held, issue(t, access, held[i], grant("*", auth.Admin), 0))
 	}
-	forWebhook, err := access.IssueForPush("app", time.Hour, false)
+	forWebhook, err := access.IssueForPush("app", nil, time.Hour, false)
 	require.NoError(t, err)
 
 	for _, key := range access.Keys() {
@@ -196,7 +196,7 @@ func TestNothingMadeWithALeakedTokenOutlivesTheOtherKeys(t *testing.T) {
 	requireValid(t, access, forWebhook) // It descends from no token, and its push must not fail.
 	_, err = access.Issue(&leaked.Token, grant("*", auth.Admin), 0)
 	require.ErrorIs(t, err, auth.ErrUnauthenticated, "a request that was admitted just before")
-	forWebhook, err = access.IssueForPush("app", time.Hour, false)
+	forWebhook, err = access.IssueForPush("app", nil, time.Hour, false)
 	require.NoError(t, err)
 	requireValid(t, access, forWebhook)
 

@@ -49,6 +49,8 @@ type Route struct {
 	keptFor string
 	// stagedFor is the owner that a stage was opened for, which is empty if there was no stage.
 	stagedFor string
+	// storageID, unless zero, is that of the one repository that the client's token is for.
+	storageID uint64
 	// outdated says that a state has contradicted it.
 	outdated bool
 	// era is that of its address when it was found.
@@ -101,6 +103,9 @@ func (r Route) PushName() string {
 func (r Route) Check(state *pb.State) error {
 	meta := state.GetMeta()
 	if owner := protocol.OriginOfStage(meta).Owner; owner != "" && owner != r.stagedFor && !r.AsStored {
+		return ErrRenamed
+	}
+	if id := meta.GetStorageId(); r.storageID != 0 && id != 0 && id != r.storageID {
 		return ErrRenamed
 	}
 	if meta.GetNaming() == nil && r.Name == r.Stored || r.AsStored {
@@ -177,9 +182,13 @@ type Asker struct {
 
 // Follow returns the route by which to check that the asker has a scope. It looks a guess up if that would turn the asker away or
 // redirect it. To one who may not read the present name, an old address is that of a repository that does not exist.
+// So is any address to a token whose own repository is no longer there.
 func (n *Names) Follow(a Asker, route Route, scope auth.Scope) (_ Route, hidden bool, _ error) {
 	_, suffix := cutDependent(route.Address)
-	allowed := a.Grant.Allows(route.Name, scope)
+	allowed, only := a.Grant.Allows(route.Name, scope), a.Grant.Only()
+	if only != nil && only.Stored != route.Stored {
+		route.outdated = true
+	}
 	if n != nil && !route.Found && (!allowed || route.outdated || route.Moved() || suffix != "") && protocol.ValidStoredName(route.Address) == nil {
 		found, err := n.Find(a, route.Address)
 		if err != nil && (allowed || errors.Is(err, admission.ErrBusy)) { // An outage of one group is not told to all who have a token.
@@ -190,7 +199,15 @@ func (n *Names) Follow(a Asker, route Route, scope auth.Scope) (_ Route, hidden 
 	}
 	// Only a webhook's token names a stage, and it is made for the push that it is asked about.
 	othersStage := route.stagedFor != "" && !a.Grant.Allows(route.stagedFor, auth.Admin) && !protocol.IsStage(a.Grant.Repo)
-	if othersStage || route.Moved() && !a.Grant.Allows(route.Name, auth.Read) || route.keptFor != "" && !a.Grant.Allows(route.keptFor, auth.Read) {
+	hidden = othersStage || route.Moved() && !a.Grant.Allows(route.Name, auth.Read) || route.keptFor != "" && !a.Grant.Allows(route.keptFor, auth.Read)
+	if n != nil && only != nil && !hidden && a.Grant.Allows(route.Name, scope) {
+		meta, err := n.row(a, route.Address, route.Stored)
+		if err != nil {
+			return route, false, err
+		}
+		hidden, route.storageID = !a.Grant.IsFor(route.Stored, meta), only.StorageID
+	}
+	if hidden {
 		return Route{Address: route.Address, Stored: route.Address, Name: route.Address}, true, nil
 	}
 	return route, false, nil

@@ -2,7 +2,6 @@ package hooks
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quorate/internal/tools/knownissue"
 	"quorate/test/harness"
 )
 
@@ -96,14 +94,21 @@ func TestAScriptsTokenEndsWithItsRepository(t *testing.T) {
 	h.seeded("app")
 	token, err := os.ReadFile(filepath.Join(h.Notes, "token"))
 	require.NoError(t, err)
-	remote := h.RemoteAs(strings.TrimSpace(string(token)), 0, "app")
-	h.Quorate("repo", "delete", "app")
-	h.Quorate("repo", "purge", "app", "--yes")
-	var broken error
-	if _, err := h.seeded("app").Try(nil, "ls-remote", remote); err == nil {
-		broken = errors.New("it reads the next repository of that name")
+	secret := strings.TrimSpace(string(token))
+	api, work := h.REST(secret, 0), h.seeded("older")
+	require.Contains(t, work.Git("ls-remote", h.RemoteAs(secret, 0, "app")), "refs/heads/main")
+	require.Contains(t, api.Call("GET repos", "").Is(http.StatusOK).Body, `"app"`)
+	for _, takeName := range []func(){func() { h.seeded("app") }, func() { h.Quorate("repo", "rename", "older", "app") }} {
+		h.Quorate("repo", "purge", "app", "--yes")
+		takeName()
+		_, err := work.Try(nil, "ls-remote", h.RemoteAs(secret, 0, "app"))
+		require.ErrorContains(t, err, "not found")
+		for _, call := range []string{"", "/-/refs", "/-/events", "/-/settings"} {
+			require.Contains(t, []int{http.StatusNotFound, http.StatusForbidden}, api.Call("GET repos/app"+call, "").Status, call)
+		}
+		h.LFS(secret, 0, "app").Call("GET locks", "").Is(http.StatusNotFound)
+		require.NotContains(t, api.Call("GET repos", "").Is(http.StatusOK).Body, `"app"`)
 	}
-	knownissue.Expect(t, "hooks-token-outlasts-purge", "the next repository", broken)
 }
 
 // A gateway repeats a call that it has read, even if the repository is purged meanwhile and an older one takes its name.

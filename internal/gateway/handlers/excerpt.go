@@ -52,7 +52,7 @@ func (s *Server) showExcerptSource(c *call) error {
 	}
 	source.Names = slices.Compact(source.Names)
 	if wantsToken && mayWrite && c.token.ID != "" {
-		issued, err := s.Access.IssueReader(c.token, c.route.Name, scriptTokenTTL, request.From(c.Context()).Unbilled())
+		issued, err := s.Access.IssueReader(c.token, c.route.Name, auth.RepoIDOf(c.repo, meta), scriptTokenTTL, request.From(c.Context()).Unbilled())
 		if err != nil {
 			return err
 		}

@@ -53,7 +53,8 @@ func (s *Server) listNamed(c *call, listing inspect.Listing, omitted func(), eac
 		}
 	}
 	for _, row := range rows {
-		if !c.token.Allows(row.name, auth.Read) || protocol.IsBare(row.state.Meta) || protocol.Exists(row.state) == listing.Deleted {
+		readable := c.token.Allows(row.name, auth.Read) && c.token.IsFor(row.stored, row.state.Meta)
+		if !readable || protocol.IsBare(row.state.Meta) || protocol.Exists(row.state) == listing.Deleted {
 			continue
 		}
 		listed := types.ListedRepo{Summary: c.describe(row.stored, row.state, row.state.Meta.Head)}

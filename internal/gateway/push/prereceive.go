@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"quorate/internal/api/types"
+	"quorate/internal/auth"
 	"quorate/internal/auth/webhook"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
@@ -144,7 +145,11 @@ func (explainedFailure) Unwrap() error { return gateway.ErrWebhookFailed }
 
 // hold has the replicas show w's objects, until ctx ends, to whoever has the token that it returns.
 func (w *write) hold(ctx context.Context, forCluster bool) (token string, _ error) {
-	issued, err := w.Access.IssueForPush(w.presentName()+strings.TrimPrefix(w.holder(), w.repo), w.Config.Webhooks.Timeout.Duration, forCluster)
+	var only *auth.RepoID
+	if !w.staged { // A stage is its importer's own, and the view is not of it.
+		only = auth.RepoIDOf(w.repo, w.view.State.Meta)
+	}
+	issued, err := w.Access.IssueForPush(w.presentName()+strings.TrimPrefix(w.holder(), w.repo), only, w.Config.Webhooks.Timeout.Duration, forCluster)
 	if err != nil {
 		return "", err
 	}
