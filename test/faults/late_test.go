@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"crypto/ed25519"
 	"crypto/sha1"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -18,8 +17,8 @@ import (
 	"golang.org/x/crypto/ssh"
 
 	"quorate/internal/api/types"
-	"quorate/internal/tools/knownissue"
 	"quorate/test/faults/trial"
+	"quorate/test/harness"
 )
 
 // sendUnread leaves a call of the API in a socket of gateway2's, which is paused.
@@ -205,17 +204,53 @@ func TestNoPushBringsBackWhatWasErased(t *testing.T) {
 
 func TestAPurgeKeepsOutWhatWasErased(t *testing.T) {
 	c := trial.New(t)
-	work := c.NewRepo("app")
+	work := c.NewRepo("other/parent")
 	work.Commit("leak", "password", "hunter2")
-	work.Git("push", "origin", "main")
+	push := func(repo string) error {
+		_, err := work.Try(nil, "push", c.Remote(0, repo), "main")
+		return err
+	}
+	prune := func(repo string) harness.Answer {
+		return c.REST(c.Token, 0).Call("POST repos/"+repo+"/-/prune", "", types.EraseHeader, work.ID("main:password").String())
+	}
+	successors := map[string]func(name string){
+		"made":   func(name string) { c.Quorate("repo", "create", name) },
+		"forked": func(name string) { c.Quorate("repo", "fork", "other/parent", name) },
+		"renamed": func(name string) {
+			c.Quorate("repo", "create", name+"-clean")
+			c.Quorate("repo", "rename", name+"-clean", name)
+		},
+	}
+	for how, succeed := range successors {
+		for _, order := range []string{"erased-first", "purged-first"} {
+			for _, first := range []string{"newco/", "acme/"} {
+				name := "newco/" + how + "-" + order + "-in-" + strings.TrimSuffix(first, "/")
+				stored := first + strings.TrimPrefix(name, "newco/")
+				if c.Quorate("repo", "create", stored); stored != name {
+					c.Quorate("repo", "rename", stored, name)
+				}
+				if order == "erased-first" {
+					prune(name).Is(http.StatusNoContent)
+				}
+				if c.Quorate("repo", "purge", name, "--yes"); order == "purged-first" {
+					prune(name).Is(http.StatusNoContent)
+				}
+				succeed(name)
+				require.ErrorContains(t, push(name), "was erased from this repository", name)
+				if stored != name { // The former owner neither inherits the new one's ids, nor adds to them.
+					prune(stored).Is(http.StatusNotFound)
+					c.Quorate("repo", "create", stored)
+					require.NoError(t, push(stored))
+				}
+			}
+		}
+	}
+
+	work = c.NewRepo("app")
+	work.Commit("leak", "password", "hunter2")
+	require.NoError(t, push("app"))
 	c.Quorate("repo", "purge", "app", "--yes")
 	c.Quorate("repo", "erase", "app", work.ID("main:password").String(), "--yes")
 	c.Quorate("repo", "create", "app")
-	var broken error
-	if _, err := work.Try(nil, "push", "origin", "main"); err == nil {
-		broken = errors.New("a push has brought the secret back")
-	} else {
-		require.ErrorContains(t, err, "was erased from this repository")
-	}
-	knownissue.Expect(t, "late-purge-forgets-erased", "brought the secret back", broken)
+	require.ErrorContains(t, push("app"), "was erased from this repository")
 }

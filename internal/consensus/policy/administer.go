@@ -53,6 +53,7 @@ func Administer(state *pb.State, push *pb.Push) *pb.Outcome {
 			Format: asked.GetFormat(), Head: asked.GetHead(), Settings: asked.GetSettings(),
 			ForkOf: asked.GetForkOf(), ForkPosition: asked.GetForkPosition(), Stage: asked.GetStage(), Naming: namingAtCreate(meta, push),
 			PositionOffset: meta.GetPositionOffset(), EarlierOffsets: meta.GetEarlierOffsets(), Origin: meta.GetOrigin(),
+			Erased: withErased(erasedInRow(meta), asked.GetErased()),
 		}
 		if meta.Origin == nil && push.Term != 0 {
 			meta.Origin = &pb.Origin{Term: push.Term}
@@ -69,7 +70,7 @@ func Administer(state *pb.State, push *pb.Push) *pb.Outcome {
 		meta.ExpiredBy = expiredBy(meta, push)
 	case op == pb.Op_OP_PURGE || op == pb.Op_OP_EXPIRE:
 		meta = &pb.Meta{
-			Generation: meta.Generation, DeletedMs: now, Naming: namingAtPurge(meta),
+			Generation: meta.Generation, DeletedMs: now, Naming: namingAtPurge(meta), Erased: meta.Erased,
 			PositionOffset: meta.PositionOffset, EarlierOffsets: meta.EarlierOffsets, Origin: meta.Origin,
 		}
 	case op == pb.Op_OP_PRUNE:

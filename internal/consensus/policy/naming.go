@@ -53,7 +53,10 @@ func setNaming(state *pb.State, push *pb.Push, generation uint64) *pb.Outcome {
 		meta.Owed = meta.Owed || meta.Settings.GetPostReceive() != nil // The entry takes that back if no event is waiting.
 		meta.Settings = settings
 	}
-	meta.Naming = asked
+	if asked.AliasOf != "" { // The row no longer says under which name a purged repository had them.
+		meta.Erased = erasedInRow(meta)
+	}
+	meta.Naming, meta.Erased = asked, withErased(meta.Erased, push.Meta.Erased)
 	return &pb.Outcome{Verdict: pb.Verdict_ACCEPTED, Meta: meta}
 }
 

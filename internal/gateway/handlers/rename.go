@@ -17,6 +17,7 @@ import (
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/base/wake"
+	"quorate/internal/consensus/policy"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
 	"quorate/internal/protocol"
@@ -190,7 +191,10 @@ func (s *Server) rename(c *call, state *pb.State, name string, removesServers bo
 	if err != nil {
 		return nil, err
 	}
-	if err := s.claim(c, by, name); err != nil {
+	if err = s.claim(c, by, name); err == nil {
+		push.Meta.Erased, err = s.erasedUnder(c, name)
+	}
+	if err != nil {
 		room.End(false)
 		return nil, err
 	}
@@ -225,7 +229,9 @@ func (s *Server) claim(c *call, by protocol.Claimant, name string) error {
 		case step == protocol.ClaimantChanged:
 			return gateway.ErrRenamed
 		case step == protocol.WriteAlias:
-			writes, err = writes+1, s.writeNaming(c, name, protocol.NamePush(row, by.Alias(row)))
+			alias := protocol.NamePush(row, by.Alias(row))
+			alias.Meta.Erased = policy.ErasedUnder(name, row, target) // Nothing will lead from the name to that tombstone any more.
+			writes, err = writes+1, s.writeNaming(c, name, alias)
 		case time.Now().Before(patience):
 			err = wake.After(c.Context(), rivalsGap)
 		default:
@@ -288,7 +294,7 @@ func (s *Server) nameFork(c *call, before *pb.Meta, push *pb.Push) error {
 }
 
 // claimNames claims all that a push which creates a repository with a Naming needs. It leaves out the former names that others have now.
-func (s *Server) claimNames(c *call, push *pb.Push) error {
+func (s *Server) claimNames(c *call, push *pb.Push) (err error) {
 	naming := push.Meta.GetNaming()
 	if push.Op != pb.Op_OP_CREATE || naming == nil {
 		return nil
@@ -302,6 +308,9 @@ func (s *Server) claimNames(c *call, push *pb.Push) error {
 		} else if err != nil {
 			return err
 		}
+	}
+	if push.Meta.Erased, err = s.erasedUnder(c, cmp.Or(naming.Name, c.repo)); err != nil {
+		return err
 	}
 	return s.claimFormer(c, by, naming, func(string) bool { return true })
 }

@@ -13,9 +13,7 @@ import (
 	"time"
 
 	"quorate/internal/api/types"
-	"quorate/internal/base/list"
 	"quorate/internal/base/visible"
-	"quorate/internal/consensus/policy"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
 	"quorate/internal/git"
@@ -221,23 +219,6 @@ func (s *Server) deleteRepo(c *call) error {
 
 func (s *Server) undeleteRepo(c *call) error { return s.perform(c, pb.Op_OP_UNDELETE) }
 func (s *Server) purgeRepo(c *call) error    { return s.destroy(c, &pb.Push{Op: pb.Op_OP_PURGE}) }
-
-func (s *Server) pruneRepo(c *call) error {
-	push, erased := &pb.Push{Op: pb.Op_OP_PRUNE}, list.Split(c.Header.Get(types.EraseHeader))
-	if len(erased) > policy.MaxErased {
-		return invalid("%s may name at most %d objects", types.EraseHeader, policy.MaxErased)
-	}
-	for _, text := range erased {
-		id, _ := parseID(text)
-		if len(id) == 0 {
-			return invalid("%.100q is not a full id of an object", text)
-		}
-		if s.Control.Level() >= protocol.Level14 {
-			push.Meta = &pb.Meta{Erased: append(push.Meta.GetErased(), id)}
-		}
-	}
-	return s.destroy(c, push)
-}
 
 // destroy carries out a purge or a prune. The stage goes first, as it may have any of the repository's objects.
 func (s *Server) destroy(c *call, push *pb.Push) error {

@@ -229,6 +229,9 @@ func (s *scene) pushOfTheErased() {
 	c := s.r.child(nil)
 	s.do(&pb.Push{Op: pb.Op_OP_PRUNE, Meta: &pb.Meta{Erased: [][]byte{c.id}}})
 	require.Equal(s.t, pb.Verdict_INVALID, s.push(s.g1, pushOf(update(refX, nil, c)), c).Outcome.GetVerdict())
+	s.do(&pb.Push{Op: pb.Op_OP_PURGE})
+	s.do(creation())
+	require.Equal(s.t, pb.Verdict_INVALID, s.push(s.g1, pushOf(update(refX, nil, c)), c).Outcome.GetVerdict())
 }
 
 func (s *scene) lateByARevokedToken() {

@@ -29,6 +29,7 @@ var lateMutants = []mutant{
 	{"rule 20 keeps a note that the map has voided", "consensus/recovery/absence.go", "r.keeperChanges, voids, len(r.down)", "r.keeperChanges, 0, len(r.down)"},
 	{"rule 26 loses the position in a submission", "protocol/entry.go", "Seen: p.Seen, ", ""},
 	{"rule 26 lets a push bring what was erased", "consensus/policy/erased.go", "} else if brought {", "} else if brought && false {"},
+	{"rule 26 forgets at a purge what was erased", "consensus/policy/administer.go", "namingAtPurge(meta), Erased: meta.Erased,", "namingAtPurge(meta),"},
 	{"rule 27 votes for a revoked token", "consensus/replica/vote.go", "asked.Credentials); revoked != nil", "asked.Credentials); revoked != nil && false"},
 	{"rule 27 confirms an entry of a revoked token", "consensus/replica/stream.go", "revokedAmong(req.GetRecord().Credentials)", "revokedAmong(nil)"},
 	{"rule 27 refuses a whole chain", "consensus/coordinator/ballot.go", "if slices.ContainsFunc(p.credentials(), revoked.EqualVT) {", "if true {"},
