@@ -3,11 +3,14 @@ package hooks
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -124,6 +127,29 @@ func TestAPurgedRepositorysPushRunsNoScriptInAnother(t *testing.T) {
 	h.Script("post-receive", `grep refs/heads/purged >"$NOTES/ran" || rm "$NOTES/ran"`)
 	require.Equal(t, http.StatusOK, h.call("post-receive", secret, fmt.Sprintf(`{"repository": "app", "generation": %d,
 		"events": [{"position": 9, "updates": [{"ref": "refs/heads/purged", "old": "", "new": %q}]}]}`, purged.Generation, work.ID("HEAD"))))
+	require.NoFileExists(t, filepath.Join(h.Notes, "ran"))
+}
+
+// The undelete gives the older repository a range of generations that includes the purged one's.
+func TestAPurgedRepositorysPushRunsNoScriptInOneThatWasUndeleted(t *testing.T) {
+	h := newHost(t)
+	h.seeded("older")
+	work, calls := h.seeded("app"), make(chan string, 1)
+	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if body, _ := io.ReadAll(r.Body); strings.Contains(string(body), "refs/heads/purged") && len(calls) == 0 {
+			calls <- string(body)
+		}
+	}))
+	defer receiver.Close()
+	h.REST(h.Token, 0).Call("PATCH webhooks", `{"post_receive": {"url": "`+receiver.URL+`", "secret": "s"}}`).Is(http.StatusOK)
+	work.Git("push", "origin", "main:purged")
+	require.Eventually(t, func() bool { return len(calls) > 0 }, harness.Timeout, 20*time.Millisecond)
+	h.Quorate("repo", "purge", "app", "--yes")
+	h.Quorate("repo", "delete", "older")
+	h.Quorate("repo", "undelete", "older")
+	h.Quorate("repo", "rename", "older", "app")
+	h.Script("post-receive", `grep refs/heads/purged >"$NOTES/ran" || rm "$NOTES/ran"`)
+	require.Equal(t, http.StatusOK, h.call("post-receive", secret, <-calls))
 	require.NoFileExists(t, filepath.Join(h.Notes, "ran"))
 }
 

@@ -1281,6 +1281,7 @@ components:
         names: {type: array, items: {type: string}, description: "The names that lead to it and that the caller may read, oldest first. The first is also the last after a rename back to it. A pre-receive webhook is told all. For a stage, those of its repository."}
         head: {type: string, description: As in a Summary.}
         object_format: {$ref: "#/components/schemas/Format"}
+        stored_sum: {type: string, description: A post-receive call with another is of another repository that has had the name.}
         first_generation: {type: integer, format: uint64, x-go-type: uint64, description: An event of an earlier generation is of a repository that was purged.}
         generation: {type: integer, format: uint64, x-go-type: uint64, description: The present one. An event of a later one is of another repository that has had the name.}
         contents: {type: string, description: "Changes when objects may have been destroyed, as by a prune. No copy that was made under another value may be kept."}

@@ -466,6 +466,9 @@ type ExcerptSource struct {
 	// Operator The caller is an admin of all repositories.
 	Operator bool `json:"operator,omitempty"`
 
+	// StoredSum A post-receive call with another is of another repository that has had the name.
+	StoredSum string `json:"stored_sum,omitempty"`
+
 	// Token May read this repository and no other, for an hour, or until the caller's token ends.
 	Token string `json:"token,omitempty"`
 }

@@ -34,7 +34,7 @@ func (s *Server) showExcerptSource(c *call) error {
 	contents := sha256.Sum256(fmt.Append(nil, c.repo, " ", meta.StorageId, meta.PurgedMs))
 	source := types.ExcerptSource{
 		Name: summary.Name, Head: summary.Head, ObjectFormat: summary.ObjectFormat, Deleted: !protocol.Exists(state),
-		FirstGeneration: meta.StorageId, Generation: meta.Generation,
+		StoredSum: protocol.StoredSum(c.repo), FirstGeneration: meta.StorageId, Generation: meta.Generation,
 		Contents: hex.EncodeToString(contents[:16]), Operator: c.token.Allows(auth.Everything, auth.Admin),
 	}
 	stored, isStage := protocol.CutStage(c.repo)

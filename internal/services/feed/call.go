@@ -34,6 +34,8 @@ var (
 // Delivery is the body of a post-receive call.
 type Delivery struct {
 	Repository string `json:"repository"`
+	// StoredSum and Generation tell the repository from any other that has had its name.
+	StoredSum string `json:"stored_sum"`
 	Generation uint64 `json:"generation"`
 	// ID is that of its last event, or of the reset that it stands for. Parent is that of its first, and its events have none missing between them.
 	ID     string `json:"id,omitempty"`
@@ -85,6 +87,7 @@ func (e *engine) call(ctx context.Context, repo string, d debt) (_ protocol.Posi
 	if delivery == nil {
 		return through, nil
 	}
+	delivery.StoredSum = protocol.StoredSum(repo)
 	if delivery.Generation = cmp.Or(delivery.Generation, d.generation); delivery.LostThrough != 0 {
 		delivery.Repository = cmp.Or(protocol.NameIn(d.state.GetMeta()), delivery.Repository)
 	}

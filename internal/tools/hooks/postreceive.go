@@ -22,6 +22,7 @@ import (
 // delivery is the body of a post-receive call.
 type delivery struct {
 	Repository  string  `json:"repository"`
+	StoredSum   string  `json:"stored_sum"`
 	Generation  uint64  `json:"generation"`
 	LostThrough uint64  `json:"lost_through"`
 	Events      []event `json:"events"`
@@ -33,6 +34,13 @@ type event struct {
 }
 
 func (d delivery) repo() string { return d.Repository }
+
+// isOf reports whether the call is of the repository that its name leads to now. A purge frees the name, for a new
+// repository or for an older one that is renamed to it. A gateway of release 0.8.0 gives no sum.
+func (d delivery) isOf(source types.ExcerptSource) bool {
+	sameRow := d.StoredSum == "" || source.StoredSum == "" || d.StoredSum == source.StoredSum
+	return sameRow && (d.Generation == 0 || source.FirstGeneration <= d.Generation && d.Generation <= source.Generation)
+}
 
 // eventKey names an event. Pushes that apply together share an id and a position, but no reference.
 type eventKey struct {
@@ -100,17 +108,16 @@ func (s *Server) start(d delivery, e event) *run {
 		shown := s.recent.add(place{d.Repository, d.Generation, e.Position}, key.firstRef, r)
 		s.running.Go(func() {
 			defer close(r.done)
-			r.err = s.notify(push{d.Repository, e.Pusher, e.OnBehalfOf, e.Updates, e.Options, e.RawOptions}, d.Generation, shown)
+			r.err = s.notify(push{d.Repository, e.Pusher, e.OnBehalfOf, e.Updates, e.Options, e.RawOptions}, d, shown)
 		})
 		return r
 	})
 }
 
 // notify runs the post-receive and post-update scripts. As in Git, one that fails by itself is not run again.
-func (s *Server) notify(p push, generation uint64, r *shownRun) error {
+func (s *Server) notify(p push, d delivery, r *shownRun) error {
 	source, err := s.mirrors.own.describe(s.stopping, p.Repository, types.ShowExcerptSourceParams{Token: true})
-	// A purge frees the name, for a new repository or for an older one that is renamed to it.
-	if isGone(err) || err == nil && generation != 0 && (generation < source.FirstGeneration || generation > source.Generation) {
+	if isGone(err) || err == nil && !d.isOf(source) {
 		s.Log.Warn("a push gets no post-receive script, as its repository was purged", "repo", p.Repository, "pusher", p.Pusher)
 		return nil
 	}
