@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"quorate/internal/base/jobs"
+	"quorate/internal/git"
 	"quorate/internal/protocol/pb"
 	"quorate/internal/store/db"
 	"quorate/internal/store/disk"
@@ -57,6 +58,8 @@ type Remains struct {
 	Purging bool
 	// Objects are those asked about that the replica holds.
 	Objects [][]byte
+	// PlainPointers has an id for each of those that is a pointer of Git LFS: that of the pointer with only the file's id and size.
+	PlainPointers [][]byte
 	// Quarantined names the folders, within the data folder, that have a copy which was set aside.
 	Quarantined []string
 }
@@ -97,5 +100,25 @@ func (s *Store) Remains(repo string, now *pb.State, objects [][]byte) (Remains, 
 	if err == nil && v.state.objects.HasLinks() {
 		r.Objects, err = v.ownOf(r.Objects)
 	}
+	for _, id := range r.Objects {
+		if plain, is := v.plainPointer(git.IDOf(id)); is {
+			r.PlainPointers = append(r.PlainPointers, plain.Bytes())
+		}
+	}
 	return r, err
+}
+
+// plainPointer takes an object that cannot be read for no pointer, as damage must not stop an erase. The other replicas are asked too.
+func (v *View) plainPointer(id git.ID) (_ git.ID, is bool) {
+	source := v.source()
+	if size, err := source.Size(id); err != nil || size > git.MaxLFSPointerBytes {
+		return git.ID{}, false
+	}
+	object, err := source.Read(id)
+	pointer, is := git.ParseLFSPointer(object.Data)
+	if err != nil || !is {
+		return git.ID{}, false
+	}
+	plain, err := source.Format().Hash(git.Blob, pointer.Blob())
+	return plain, err == nil
 }

@@ -1,7 +1,6 @@
 package lfs
 
 import (
-	"errors"
 	"net/http"
 	"strings"
 	"testing"
@@ -10,7 +9,6 @@ import (
 
 	"quorate/internal/api/types"
 	"quorate/internal/protocol"
-	"quorate/internal/tools/knownissue"
 	"quorate/test/harness"
 )
 
@@ -108,11 +106,8 @@ func TestEraseDeletesTheFileOfAPointerWithExtensions(t *testing.T) {
 	work.Commit("leak", "key.bin", strings.Replace(harness.LFSPointer("sealed"), "\noid", extension, 1))
 	work.Git("push", "origin", "main")
 	work.Git("push", "--force", "origin", "main^:main")
-	erase := c.Try("repo", "erase", "app", work.Git("rev-parse", "main:key.bin"), "--yes")
-	var broken error
-	if len(storedFiles(t, c)) > 0 {
-		require.NotZero(t, erase.Code)
-		broken = errors.New("the file is left: " + erase.Stdout)
-	}
-	knownissue.Expect(t, "lfs-erase-leaves-file-of-extended-pointer", harness.LFSID("sealed"), broken)
+	c.Quorate("repo", "erase", "app", work.Git("rev-parse", "main:key.bin"), "--yes")
+	requireStored(t, c)
+	c.LFS(c.Token, 0, "app").Call("PUT objects/"+harness.LFSID("sealed"), "sealed").Is(http.StatusForbidden, "was erased")
+	requireStored(t, c)
 }

@@ -6,6 +6,7 @@ package lfs
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"log/slog"
 	"maps"
@@ -16,6 +17,7 @@ import (
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/base/bucket"
+	"quorate/internal/consensus/router"
 	"quorate/internal/git"
 	"quorate/internal/protocol"
 )
@@ -34,6 +36,13 @@ func (s *Service) erase(c *Call) error {
 	}
 	if err := s.requireFamily(c); err != nil {
 		return err
+	}
+	state, _, err := router.Current(c.Ctx, s.Cluster, c.lastStored())
+	if err != nil {
+		return err
+	}
+	for _, id := range state.GetMeta().GetErased() { // The prune has added the plain spelling of each pointer.
+		request.Pointers = append(request.Pointers, hex.EncodeToString(id))
 	}
 	if err := s.eraseFiles(c.Ctx, protocol.FamilyOf(c.lastStored()), request.Pointers); err != nil {
 		return err

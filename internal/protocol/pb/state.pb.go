@@ -1040,7 +1040,8 @@ type Meta struct {
 	ForkDonor string `protobuf:"bytes,290,opt,name=fork_donor,json=forkDonor,proto3" json:"fork_donor,omitempty"`
 	// From level 13. It is unset in a row that no rename has touched.
 	Naming *Naming `protobuf:"bytes,400,opt,name=naming,proto3" json:"naming,omitempty"`
-	// From level 14: the objects that were erased, which no push may bring again, oldest first. In a prune, those to add.
+	// From level 14: the objects that were erased, which no push may bring again, oldest first. They outlast a purge.
+	// In a prune, a create or a write of names, those to add.
 	Erased        [][]byte `protobuf:"bytes,450,rep,name=erased,proto3" json:"erased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

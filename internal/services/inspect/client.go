@@ -151,7 +151,9 @@ func (c *Client) Remains(ctx context.Context, node, repo string, now *pb.State, 
 	err = streams.Call(ctx, c.streams, node, streams.Narrow, inspectpb.NewInspectClient, func(ctx context.Context, stub inspectpb.InspectClient) error {
 		r, err := stub.Remains(ctx, &inspectpb.RemainsRequest{Repo: repo, Now: now, Objects: objects})
 		remains.NodesVersion = r.GetNodesVersion()
-		remains.Remains = store.Remains{State: r.GetState(), Purging: r.GetPurging(), Objects: r.GetObjects(), Quarantined: r.GetQuarantined()}
+		remains.Remains = store.Remains{
+State: r.GetState(), Purging: r.GetPurging(), Objects: r.GetObjects(), PlainPointers: r.GetPlainPointers(), Quarantined: r.GetQuarantined(),
+}
 		return err
 	})
 	return remains, err

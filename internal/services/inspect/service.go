@@ -176,5 +176,7 @@ func (s *Service) Remains(_ context.Context, request *inspectpb.RemainsRequest) 
 		return nil, err
 	}
 	r, err := s.Views.Store.Remains(request.Repo, request.Now, request.Objects)
-	return &inspectpb.Remnants{State: r.State, Purging: r.Purging, Objects: r.Objects, Quarantined: r.Quarantined, NodesVersion: s.NodesVersion()}, err
+	return &inspectpb.Remnants{
+State: r.State, Purging: r.Purging, Objects: r.Objects, PlainPointers: r.PlainPointers, Quarantined: r.Quarantined, NodesVersion: s.NodesVersion(),
+}, err
 }

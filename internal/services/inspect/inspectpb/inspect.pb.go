@@ -511,6 +511,7 @@ type Remnants struct {
 	Purging       bool                   `protobuf:"varint,2,opt,name=purging,proto3" json:"purging,omitempty"`
 	Objects       [][]byte               `protobuf:"bytes,3,rep,name=objects,proto3" json:"objects,omitempty"`
 	Quarantined   []string               `protobuf:"bytes,4,rep,name=quarantined,proto3" json:"quarantined,omitempty"`
+	PlainPointers [][]byte               `protobuf:"bytes,5,rep,name=plain_pointers,json=plainPointers,proto3" json:"plain_pointers,omitempty"`
 	NodesVersion  uint64                 `protobuf:"varint,20,opt,name=nodes_version,json=nodesVersion,proto3" json:"nodes_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -570,6 +571,13 @@ func (x *Remnants) GetObjects() [][]byte {
 func (x *Remnants) GetQuarantined() []string {
 	if x != nil {
 		return x.Quarantined
+	}
+	return nil
+}
+
+func (x *Remnants) GetPlainPointers() [][]byte {
+	if x != nil {
+		return x.PlainPointers
 	}
 	return nil
 }
@@ -802,12 +810,13 @@ const file_internal_services_inspect_inspectpb_inspect_proto_rawDesc = "" +
 	"\x0eRemainsRequest\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x12\x18\n" +
 	"\aobjects\x18\x02 \x03(\fR\aobjects\x12)\n" +
-	"\x03now\x18\x03 \x01(\v2\x17.quorate.protocol.StateR\x03now\"\xb4\x01\n" +
+	"\x03now\x18\x03 \x01(\v2\x17.quorate.protocol.StateR\x03now\"\xdb\x01\n" +
 	"\bRemnants\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.quorate.protocol.StateR\x05state\x12\x18\n" +
 	"\apurging\x18\x02 \x01(\bR\apurging\x12\x18\n" +
 	"\aobjects\x18\x03 \x03(\fR\aobjects\x12 \n" +
-	"\vquarantined\x18\x04 \x03(\tR\vquarantined\x12#\n" +
+	"\vquarantined\x18\x04 \x03(\tR\vquarantined\x12%\n" +
+	"\x0eplain_pointers\x18\x05 \x03(\fR\rplainPointers\x12#\n" +
 	"\rnodes_version\x18\x14 \x01(\x04R\fnodesVersion\"9\n" +
 	"\vRowsRequest\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x04R\x04disk\x12\x16\n" +

@@ -221,6 +221,8 @@ func (m *Remnants) ReadFields(r *protoread.Reader) {
 			m.Objects = append(protoread.Room(r, m.Objects), r.Bytes())
 		case 4:
 			m.Quarantined = append(protoread.Room(r, m.Quarantined), r.Text())
+		case 5:
+			m.PlainPointers = append(protoread.Room(r, m.PlainPointers), r.Bytes())
 		case 20:
 			m.NodesVersion = r.Varint()
 		default:

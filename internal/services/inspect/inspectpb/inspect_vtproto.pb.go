@@ -235,6 +235,15 @@ func (m *Remnants) CloneVT() *Remnants {
 		copy(tmpContainer, rhs)
 		r.Quarantined = tmpContainer
 	}
+	if rhs := m.PlainPointers; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.PlainPointers = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -599,6 +608,15 @@ func (this *Remnants) EqualVT(that *Remnants) bool {
 	for i, vx := range this.Quarantined {
 		vy := that.Quarantined[i]
 		if vx != vy {
+			return false
+		}
+	}
+	if len(this.PlainPointers) != len(that.PlainPointers) {
+		return false
+	}
+	for i, vx := range this.PlainPointers {
+		vy := that.PlainPointers[i]
+		if string(vx) != string(vy) {
 			return false
 		}
 	}
@@ -1265,6 +1283,15 @@ func (m *Remnants) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if len(m.PlainPointers) > 0 {
+		for iNdEx := len(m.PlainPointers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.PlainPointers[iNdEx])
+			copy(dAtA[i:], m.PlainPointers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PlainPointers[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
 	if len(m.Quarantined) > 0 {
 		for iNdEx := len(m.Quarantined) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Quarantined[iNdEx])
@@ -1740,6 +1767,12 @@ func (m *Remnants) SizeVT() (n int) {
 	if len(m.Quarantined) > 0 {
 		for _, s := range m.Quarantined {
 			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.PlainPointers) > 0 {
+		for _, b := range m.PlainPointers {
+			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
