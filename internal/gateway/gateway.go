@@ -89,6 +89,8 @@ type Session struct {
 	Generation uint64
 	// Operator says that the client is an admin of the whole cluster. No other is shown a table, or may stage one.
 	Operator bool
+	// Admin says that the client is an admin of the repository.
+	Admin bool
 	// MayWrite says that the client has the write scope, even if this session only reads.
 	MayWrite bool
 	// Writable is what the client's token or key confines a push to, and Prefixes what the client narrows it to, if anything.
@@ -181,7 +183,7 @@ func (s *Session) Grant(grant *auth.Grant, service, address string) error {
 	route, hidden, err := s.Names.Follow(Asker{s.Ctx, grant, s.Stale != nil}, s.Route, ScopeOf(service))
 	s.Route, s.Repo, s.Subject, s.Issuers, s.Authorized = route, route.Stored, grant.Subject, grant.Issuers, time.Now()
 	s.MayWrite, s.credential = grant.Allows(route.Name, auth.Write), grant.Credential()
-	s.Operator = grant.Allows(auth.Everything, auth.Admin)
+	s.Admin, s.Operator = grant.Allows(route.Name, auth.Admin), grant.Allows(auth.Everything, auth.Admin)
 	if s.pushes = service == ReceivePack; s.pushes {
 		s.Writable = grant.Writable(route.Name)
 	}

@@ -2,7 +2,7 @@ package lfs
 
 import (
 	"bytes"
-	"errors"
+	"crypto/rand"
 	"fmt"
 	"net/http"
 	"sync"
@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/git/gittest"
-	"quorate/internal/tools/knownissue"
 	"quorate/test/harness"
 )
 
@@ -87,9 +86,60 @@ func TestAWriterWhoKnowsOnlyAHiddenFilesIDCannotDownloadIt(t *testing.T) {
 	lfs := c.LFS(writer, 0, "acme/app")
 	require.False(t, lfs.Has("embargoed"))
 	work.Commit("only the pointer", "mine.bin", harness.LFSPointer("embargoed"))
-	var broken error
-	if _, err := work.Try(nil, "push", c.RemoteAs(writer, 0, "acme/app"), "main"); err == nil && lfs.Has("embargoed") {
-		broken = errors.New("the writer has downloaded the hidden file")
+	push := func(refspec string) error {
+		_, err := work.Try(nil, "push", c.RemoteAs(writer, 0, "acme/app"), refspec)
+		return err
 	}
-	knownissue.Expect(t, "lfs-writer-publishes-hidden-file", "has downloaded", broken)
+	require.ErrorContains(t, push("main"), "upload the file")
+	noise := make([]byte, 1<<20)
+	_, _ = rand.Read(noise)
+	work.Commit("in a pack that is staged", "noise", string(noise))
+	require.ErrorContains(t, push("main:refs/heads/new"), "upload the file")
+	work.Git("tag", "blob", "main:mine.bin")
+	require.ErrorContains(t, push("blob"), "upload the file")
+	commit := fmt.Sprintf(`{"branch": "main", "old": %q, "message": "m", "author": {"name": "e", "email": "e@example.com"},
+		"changes": [{"path": "mine.bin", "content": %q}]}`, work.ID("main~2"), harness.LFSPointer("embargoed"))
+	c.REST(writer, 0).Call("POST repos/acme/app/-/commits", commit).Is(http.StatusForbidden, "upload the file")
+	c.NewRepo("acme/other")
+	work.Git("push", c.RemoteAs(writer, 0, "acme/other"), "main")
+	bring := fmt.Sprintf(`{"from": "acme/other", "updates": [{"ref": "refs/heads/brought", "old": "", "new": %q}]}`, work.ID("main"))
+	c.REST(writer, 0).Call("POST repos/acme/app/-/refs", bring).Is(http.StatusForbidden, "upload the file")
+	require.False(t, lfs.Has("embargoed"))
+}
+
+func TestAHiddenFileIsPublishedByAnAdminOrByOneWhoHasIt(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t)
+	work, writer := withHiddenFile(c), token(c, "eve", "write", "acme/*")
+	lfs, remote := c.LFS(writer, 0, "acme/app"), c.RemoteAs(writer, 0, "acme/app")
+	lfs.Upload("her own")
+	work.Commit("other pointers pass", "own.bin", harness.LFSPointer("her own"), "absent.bin", harness.LFSPointer("never uploaded"))
+	work.Git("push", remote, "main")
+	work.Commit("publish", "b.bin", harness.LFSPointer("embargoed"))
+	c.NewRepo("acme/other")
+	work.Git("push", c.RemoteAs(writer, 0, "acme/other"), "main")
+	bring := fmt.Sprintf(`{"from": "acme/other", "updates": [{"ref": "refs/heads/shown", "old": "", "new": %q}]}`, work.ID("main"))
+	for _, publish := range []func(){
+		func() { work.Git("push", "origin", "main:refs/heads/shown") },
+		func() { c.REST(c.Token, 0).Call("POST repos/acme/app/-/refs", bring).Is(http.StatusOK) },
+		func() { lfs.Upload("embargoed"); work.Git("push", remote, "main:refs/heads/shown") },
+	} {
+		require.False(t, lfs.Has("embargoed"))
+		publish()
+		require.True(t, lfs.Has("embargoed"))
+		work.Git("push", "origin", ":shown")
+	}
+}
+
+func TestAWriterBringsAHiddenFileFromARepositoryThatHasIt(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t)
+	work, writer := withHiddenFile(c), token(c, "eve", "write", "acme/*")
+	c.NewRepo("acme/other")
+	c.LFS(writer, 0, "acme/other").Upload("embargoed")
+	work.Commit("publish", "mine.bin", harness.LFSPointer("embargoed"))
+	work.Git("push", c.RemoteAs(writer, 0, "acme/other"), "main")
+	bring := fmt.Sprintf(`{"from": "acme/other", "updates": [{"ref": "refs/heads/shown", "old": "", "new": %q}]}`, work.ID("main"))
+	c.REST(writer, 0).Call("POST repos/acme/app/-/refs", bring).Is(http.StatusOK)
+	require.True(t, c.LFS(writer, 0, "acme/app").Has("embargoed"))
 }

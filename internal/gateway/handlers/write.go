@@ -9,6 +9,7 @@ import (
 	"quorate/internal/consensus/policy"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
+	"quorate/internal/gateway/request"
 	"quorate/internal/protocol/pb"
 )
 
@@ -74,6 +75,7 @@ func (s *Server) submit(c *call, push *pb.Push, pack []byte) (router.Answer, err
 	if push.Op != pb.Op_OP_NAME {
 		push.Name = c.route.PushName()
 	}
+	request.From(c.Context()).ByAdmin = c.admin()
 	answer := s.Repos.Write(c.Context(), c.repo, push, pack)
 	claim.End(answer.Status == router.Unknown || answer.Outcome.GetVerdict() == pb.Verdict_ACCEPTED)
 	switch answer.Status {

@@ -35,11 +35,12 @@ func (s *Service) Bring(ctx context.Context, t gateway.Transfer, known [][]byte,
 				return err
 			}
 		}
-		return s.bringFiles(source, target, ids)
+		return s.bringFiles(source, target, ids, target.hides() && !t.UseHidden)
 	})
 }
 
-func (s *Service) bringFiles(source tables.Table, target *Call, ids []string) error {
+// bringFiles takes a file that the source has for as good as an upload, if proves is set.
+func (s *Service) bringFiles(source tables.Table, target *Call, ids []string, proves bool) error {
 	theirs, err := s.Tables.Get(target.Ctx, source, ids)
 	if err != nil {
 		return err
@@ -55,8 +56,12 @@ func (s *Service) bringFiles(source tables.Table, target *Call, ids []string) er
 	var lacked []file
 	for _, id := range ids {
 		f, found, err := fileIn(theirs, id, source.Repo)
-		_, has, bad := target.keptIn(ours, id)
-		if err = cmp.Or(err, bad); err == nil && found && !has {
+		had, has, bad := target.keptIn(ours, id)
+		f.proves = proves && ours[id] != nil
+		if err = cmp.Or(err, bad); err == nil && found && has && f.proves && !had.Proven {
+			had.hasRow, had.proves = true, true
+			lacked = append(lacked, had)
+		} else if err == nil && found && !has {
 			if protocol.FamilyOf(source.Repo) != protocol.FamilyOf(target.Repo) {
 				f, err = s.copyFile(source.Repo, target, f, room)
 			}

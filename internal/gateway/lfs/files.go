@@ -37,10 +37,14 @@ type file struct {
 	Dropped bool `json:"dropped,omitempty"`
 	// OnlyFor, unless empty, stands for the one repository that has the file. A fork that has inherited the row does not.
 	OnlyFor string `json:"only_for,omitempty"`
+	// Proven says that someone who is no admin has brought its bytes again, so a writer may push its pointer even while it is hidden.
+	Proven bool `json:"proven,omitempty"`
 	// isNew says that this request has drawn the suffix, so no other row can name it.
 	isNew bool
 	// hasRow says that the repository had the file before this request, so it takes no more room.
 	hasRow bool
+	// proves says that this request is such a one.
+	proves bool
 	// replaces is the suffix of that row, if its key is condemned.
 	replaces string
 }

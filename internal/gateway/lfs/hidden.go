@@ -43,6 +43,8 @@ type secretsOf struct {
 	exact bool
 }
 
+func (c *Call) hides() bool { return len(c.meta.Settings.GetHiddenFromFetch()) > 0 }
+
 // hiddenFiles returns the ids that hidden commits name, and if exact, that no others do. The caller must not change them.
 func (s *Service) hiddenFiles(c *Call, exact bool) (map[string]bool, error) {
 	hidden := c.meta.Settings.GetHiddenFromFetch()

@@ -54,13 +54,16 @@ func (c *Call) withFiles(rows tables.Rows, files []file, allowed int64) (changed
 			return nil, nil, err
 		case !found:
 			had, _, _ := fileIn(rows, f.ID, c.Repo)
-			row = file{ID: f.ID, Size: f.Size, Suffix: f.Suffix, Payer: protocol.LFSPayer(c.Repo)}
+			row = file{ID: f.ID, Size: f.Size, Suffix: f.Suffix, Payer: protocol.LFSPayer(c.Repo), Proven: f.proves}
 			if had.OnlyFor == row.Payer { // It is as hidden as the dropped row was.
 				row.OnlyFor = had.OnlyFor
 			}
 			changed[f.ID], added, adds = encodeRow(row), added+f.Size, true
 		case row.Suffix == f.replaces:
-			row.Suffix = f.Suffix
+			row.Suffix, row.Proven = f.Suffix, row.Proven || f.proves
+			changed[f.ID] = encodeRow(row)
+		case f.proves && !row.Proven:
+			row.Proven = true
 			changed[f.ID] = encodeRow(row)
 		}
 		named = append(named, row)

@@ -13,6 +13,7 @@ import (
 	"math"
 	"net/http"
 
+	"quorate/internal/auth"
 	"quorate/internal/base/admission"
 	"quorate/internal/base/bucket"
 	"quorate/internal/gateway"
@@ -80,6 +81,7 @@ func (s *Service) upload(c *Call, id string) error {
 	if err := c.Recheck(); err != nil {
 		return err
 	}
+	f.proves = rows[id] != nil && c.hides() && !c.token.Allows(c.Route.Name, auth.Admin)
 	if err := s.confirm(c, store, f); err != nil {
 		return err
 	}

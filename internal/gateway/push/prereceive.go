@@ -153,10 +153,15 @@ func (w *write) hold(ctx context.Context, forCluster bool) (token string, _ erro
 	if err != nil {
 		return "", err
 	}
+	return issued.Secret, w.holdUnder(ctx, issued.ID)
+}
+
+// holdUnder has the replicas show w's objects, until ctx ends, to the questions that name an id.
+func (w *write) holdUnder(ctx context.Context, id string) error {
 	push := w.submission()
 	// A pack that expands past the tight limit of an inline one will be staged, not refused.
-	push.Id, push.Rules.MaxExpandedBytes = []byte(issued.ID), uint64(w.limits.MaxExpandedBytes)
-	return issued.Secret, w.Stager.Hold(ctx, w.Map.Config(w.Map.Group(w.repo)), w.holder(), push, w.pack.inline)
+	push.Id, push.Rules.MaxExpandedBytes = []byte(id), uint64(w.limits.MaxExpandedBytes)
+	return w.Stager.Hold(ctx, w.Map.Config(w.Map.Group(w.repo)), w.holder(), push, w.pack.inline)
 }
 
 func (w *write) question(view *refs.View, token string) question {

@@ -43,6 +43,8 @@ type Options struct {
 	Map        *protocol.Map
 	// Browse asks a replica a question whose answer is small and has no body.
 	Browse func(ctx context.Context, repo string, q *pb.Browse) (*pb.Reading, error)
+	// Files is nil if the gateway serves no Git LFS.
+	Files Files
 	// FileBytes, unless nil, is lfs.Service.FileBytes.
 	FileBytes func(ctx context.Context, repo string, generation uint64) (uint64, error)
 	// Access makes the tokens of pre-receive webhooks.

@@ -37,6 +37,7 @@ var (
 		(*write).checkQuota,
 		(*write).claimRoom,
 		(*write).stagePack, // Before the webhooks, as they may read it.
+		(*write).checkPointers,
 		(*write).askWebhooks,
 		(*write).submit,
 	}

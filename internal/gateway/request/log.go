@@ -103,6 +103,7 @@ func (l *Log) BeginPart(ctx context.Context, operation Operation, repo string) (
 	whole := From(ctx)
 	ctx, r := l.Begin(ctx, operation, whole.Transport, whole.Remote)
 	r.ID, r.Repo, r.Subject, r.Admin, r.proxy = cmp.Or(whole.ID, r.ID), repo, whole.Subject, whole.Admin, whole.proxy
+	r.ByAdmin = whole.ByAdmin
 	r.Unlimited, r.unbilled, r.Sender, r.queuedBefore = whole.Unlimited, whole.unbilled, whole.Sender, whole.Queued()
 	return ctx, r
 }

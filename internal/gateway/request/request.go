@@ -117,6 +117,8 @@ type Request struct {
 	Call string
 	// Admin says that it is a call which only an admin may make.
 	Admin bool
+	// ByAdmin says that the write which it is making through the API is by an admin of that repository.
+	ByAdmin bool
 	// Unlimited says that an admin of the whole cluster is importing, restoring or backing up, which no tenant's limit stops.
 	Unlimited bool
 	// Ticket is nil unless it has asked the gate before it was parsed. TurnedAway says that the gate refused it then.

@@ -160,7 +160,7 @@ func assemble(o options) *parts {
 	g.services.LFSServer = g.lfsServer
 	g.lfs = &lfs.Service{Cluster: cluster, Tables: &tables.Tables{Repos: g}, Store: lfs.NewStore(o.Config.LFSStore), Limits: limits}
 	g.lfs.Tenancy, g.lfs.Level, g.pushes.FileBytes = o.Tenancy, o.Rules, g.lfs.FileBytes
-	g.BringFiles = g.lfs.Bring
+	g.BringFiles, g.pushes.Files = g.lfs.Bring, g.lfs
 	g.lfs.PassOn = func(*lfs.Call, bool) (bool, error) { return false, nil }
 	g.http = &githttp.Handler{
 		Services: g.services, LFS: g.lfs, Access: o.Access, Memory: g.memory, IdleTime: limits.IdleTime.Duration,

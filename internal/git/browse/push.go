@@ -70,11 +70,7 @@ func (r *reader) additions(what *pb.Browse_Additions, limit int) error {
 	}
 	a := &additions{reader: r, limit: limit, after: what.After, listed: sha256.New(), before: what.Listed, seen: map[git.ID]bool{}}
 	a.take = a.addToPage
-	err := a.addReplaced()
-	for i := 0; i < len(r.repo.Pushed) && err == nil; i++ {
-		err = a.tip(r.repo.Pushed[i])
-	}
-	switch {
+	switch err := a.pushed(); {
 	case errors.Is(err, errPageFull):
 		r.MoreAfter, r.Listed = uint32(len(r.Added)), a.listed.Sum(nil)
 		return nil
@@ -83,6 +79,15 @@ func (r *reader) additions(what *pb.Browse_Additions, limit int) error {
 	default:
 		return err
 	}
+}
+
+// pushed walks what the held push adds.
+func (a *additions) pushed() error {
+	err := a.addReplaced()
+	for i := 0; i < len(a.repo.Pushed) && err == nil; i++ {
+		err = a.tip(a.repo.Pushed[i])
+	}
+	return err
 }
 
 // addReplaced starts old with what most pushes build on: the default branch, and the references that they change.
