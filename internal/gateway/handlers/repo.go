@@ -84,6 +84,11 @@ func (s *Server) createRepo(c *call) error {
 			return err
 		}
 		defer end()
+		endLoan, err := s.Limits.Borrow(c.Context(), c.route.Name)
+		if err != nil {
+			return err
+		}
+		defer endLoan()
 	}
 	// The replicas check this too. Asking first spares a fork the reading of its parent.
 	before, _, err := s.stateOf(c)

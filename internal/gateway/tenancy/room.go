@@ -41,6 +41,8 @@ const (
 	countTimeout = 3 * time.Second
 	// inFlightWait is how long a write waits while only writes in flight are in its way. A transfer's is for gateway.ReadLease.
 	inFlightWait = 10 * time.Second
+	// maxAdoptTries is how often an Adopt begins again because it needs more room than it has claimed.
+	maxAdoptTries = 3
 )
 
 // Amount is what a write adds.
@@ -73,6 +75,9 @@ type account struct {
 	whole bool
 	// unseen has been let through, and may be missing from counted. Ended is the part of that which is no longer in flight.
 	unseen, ended Amount
+	// loans are those in flight. LoanEnded says that one has ended since the last count began.
+	loans     []*loan
+	loanEnded bool
 	// nextEnd is closed when a claim ends. It is nil while no write waits for that.
 	nextEnd chan struct{}
 }
@@ -81,6 +86,8 @@ type account struct {
 type Claim struct {
 	rooms   *rooms
 	amounts []claimed
+	// endLoan, unless nil, ends the write's Borrow.
+	endLoan func()
 }
 
 type claimed struct {
@@ -112,15 +119,56 @@ var ErrNoGain = fmt.Errorf("%w: too few nodes answer to tell how much room this 
 // Adopt is Take for an undelete or a transfer, after which the repository with a stored name exists under a name.
 // What that adds depends on what each tenant has of its family already, so the nodes are asked.
 func (l *Limits) Adopt(ctx context.Context, stored, name string) (Claim, error) {
-	return l.takeEach(ctx, name, func(t *tenants.Tenant) (Amount, error) {
-		gains, whole := l.askNodes(ctx, countTimeout, func(ctx context.Context) ([]tenants.Holdings, bool) {
-			return l.Gain(ctx, []string{t.Prefix}, stored)
+	// The loan begins only once there is room, or the write would wait for itself. So the nodes are asked again after that.
+	asked := map[string]Amount{}
+	for range maxAdoptTries {
+		claim, err := l.takeEach(ctx, name, func(t *tenants.Tenant) (_ Amount, err error) {
+			asked[t.Prefix], err = l.gainOf(ctx, t.Prefix, stored)
+			return asked[t.Prefix], err
 		})
-		if !whole {
-			return Amount{}, ErrNoGain
+		if err == nil {
+			claim.endLoan, err = l.Borrow(ctx, name)
 		}
-		return Amount{gains[0].Repos, gains[0].Bytes}, nil
+		grown := false
+		for prefix, had := range asked {
+			if err == nil {
+				var gain Amount
+				gain, err = l.gainOf(ctx, prefix, stored)
+				grown = grown || gain.Bytes > had.Bytes && l.fallsShort(prefix, gain.Bytes-had.Bytes, &claim)
+			}
+		}
+		if err == nil && !grown {
+			return claim, nil
+		} else if claim.End(false); err != nil {
+			return Claim{}, err
+		}
+	}
+	return Claim{}, fmt.Errorf("%w: the room that this takes keeps changing; try again shortly", admission.ErrBusy)
+}
+
+// fallsShort adds some bytes to a claim if the last count had room for them, and otherwise reports true.
+// A repository that takes pushes while it is transferred grows between any two questions.
+func (l *Limits) fallsShort(prefix string, bytes uint64, claim *Claim) bool {
+	l.rooms.mu.Lock()
+	defer l.rooms.mu.Unlock()
+	a, more := l.rooms.accountOf(prefix), Amount{Bytes: bytes}
+	for t := range l.Tenants().Matching(prefix) {
+		if t.Prefix == prefix && a.refusal(t, more, a.unseen, 1) != nil {
+			return true
+		}
+	}
+	a.unseen, claim.amounts = a.unseen.plus(more), append(claim.amounts, claimed{a, more})
+	return false
+}
+
+func (l *Limits) gainOf(ctx context.Context, prefix, stored string) (Amount, error) {
+	gains, whole := l.askNodes(ctx, countTimeout, func(ctx context.Context) ([]tenants.Holdings, bool) {
+		return l.Gain(ctx, []string{prefix}, stored)
 	})
+	if !whole {
+		return Amount{}, ErrNoGain
+	}
+	return Amount{gains[0].Repos, gains[0].Bytes}, nil
 }
 
 // TakeOver is Take for a repository that has had another name, whose tenants count it already.
@@ -177,22 +225,32 @@ func (c Claim) End(mayHaveApplied bool) {
 		} else {
 			a.unseen = a.unseen.minus(a.amount)
 		}
-		if a.nextEnd != nil {
-			close(a.nextEnd)
-			a.nextEnd = nil
-		}
+		a.signalEnd()
 		c.rooms.mu.Unlock()
 	}
+	if c.endLoan != nil {
+		c.endLoan()
+	}
+}
+
+func (a *account) signalEnd() {
+	if a.nextEnd != nil {
+		close(a.nextEnd)
+		a.nextEnd = nil
+	}
+}
+
+func (r *rooms) accountOf(prefix string) *account {
+	if r.accounts[prefix] == nil {
+		r.accounts[prefix] = &account{prefix: prefix}
+	}
+	return r.accounts[prefix]
 }
 
 func (r *rooms) take(ctx context.Context, t *tenants.Tenant, want Amount) (*account, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	a := r.accounts[t.Prefix]
-	if a == nil {
-		a = &account{prefix: t.Prefix}
-		r.accounts[t.Prefix] = a
-	}
+	a := r.accountOf(t.Prefix)
 	if a.countedAt.IsZero() || a.refusal(t, want, a.unseen, unaskedParts) != nil {
 		if err := r.awaitRoom(ctx, a, t, want); err != nil {
 			return nil, err
@@ -288,7 +346,7 @@ func (l *Limits) count(ctx context.Context) {
 	r.wanted, r.next = map[*account]bool{}, make(chan struct{})
 	prefixes, ended := make([]string, len(accounts)), make([]Amount, len(accounts))
 	for i, a := range accounts {
-		prefixes[i], ended[i] = a.prefix, a.ended
+		prefixes[i], ended[i], a.loanEnded = a.prefix, a.ended, false
 	}
 	r.mu.Unlock()
 	defer close(done)
@@ -299,12 +357,12 @@ func (l *Limits) count(ctx context.Context) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for i, a := range accounts {
-		counted := Amount{held[i].Repos, held[i].Bytes}
+		counted, known := Amount{held[i].Repos, held[i].Bytes}, a.counted.plus(ended[i])
 		if !whole { // One group's outage must not stop the tenant's other repositories, nor make room that is not there.
-			known := a.counted.plus(ended[i])
 			counted = Amount{max(counted.Repos, known.Repos), max(counted.Bytes, known.Bytes)}
 		}
 		a.counted, a.countedAt, a.whole = counted, began, whole
 		a.unseen, a.ended = a.unseen.minus(ended[i]), a.ended.minus(ended[i])
+		a.holdFreed(known.Bytes - min(known.Bytes, counted.Bytes))
 	}
 }

@@ -24,7 +24,9 @@ import (
 
 // cluster is the nodes and control of some gateways.
 type cluster struct {
-	repos, counts atomic.Uint64
+	repos, bytes, counts atomic.Uint64
+	// gain is what an undelete would add.
+	gain atomic.Uint64
 	// outage hides every repository from the counts.
 	outage   atomic.Bool
 	gateways []*Limits
@@ -41,6 +43,9 @@ func newCluster(t *testing.T, gateways int, limits ...types.TenantLimits) *clust
 	present := tenant.NewPrefixes(byPrefix)
 	for i := range gateways {
 		l := New(Options{Gateway: fmt.Sprint(i), Tenants: func() *tenant.Prefixes[*tenants.Tenant] { return present }, Count: c.count, Board: c.board})
+		l.Gain = func(context.Context, []string, string) ([]tenants.Holdings, bool) {
+			return []tenants.Holdings{{Repos: 1, Bytes: c.gain.Load()}}, true
+		}
 		c.gateways = append(c.gateways, l)
 		go l.Run(t.Context())
 	}
@@ -51,7 +56,7 @@ func (c *cluster) count(_ context.Context, prefixes []string) ([]tenants.Holding
 	c.counts.Add(1)
 	held := make([]tenants.Holdings, len(prefixes))
 	for i := 0; i < len(held) && !c.outage.Load(); i++ {
-		held[i].Repos = c.repos.Load()
+		held[i].Repos, held[i].Bytes = c.repos.Load(), c.bytes.Load()
 	}
 	time.Sleep(time.Millisecond)
 	return held, !c.outage.Load()
@@ -135,6 +140,32 @@ func TestAWriteThatIsCountedAlreadyTakesItsRoomOnlyOnce(t *testing.T) {
 		_, err = take()
 		require.ErrorIs(t, err, admission.ErrBusy, "the write in its way may yet fail")
 	})
+}
+
+// The fork needs its parent's 900 bytes, which the tenant pays for anyway until the parent is deleted.
+func TestADeleteMakesNoRoomThatAnUndeleteInFlightTakesBack(t *testing.T) {
+	for _, applies := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newCluster(t, 1, types.TenantLimits{Prefix: "a/", MaxBytes: 1000})
+			c.bytes.Store(900)
+			c.gain.Store(10)
+			undelete, err := c.gateways[0].Adopt(t.Context(), "a/b~fork", "a/b~fork")
+			require.NoError(t, err)
+			c.bytes.Store(0)
+			time.AfterFunc(inFlightWait/2, func() {
+				if applies {
+					c.bytes.Add(910)
+				}
+				undelete.End(applies)
+			})
+			_, err = c.gateways[0].Take(t.Context(), "a/c", Amount{Bytes: 800})
+			if applies {
+				require.ErrorAs(t, err, new(*Full))
+			} else {
+				require.NoError(t, err)
+			}
+		})
+	}
 }
 
 func TestACountWaitsWhileTheGroupsAreDoubled(t *testing.T) {
