@@ -26,7 +26,9 @@ func CheckCopy(state *pb.State, push *pb.Push) *pb.Outcome {
 func copyVerbatim(state *pb.State, push *pb.Push) *pb.Outcome {
 	before, after := state.GetMeta(), push.Meta
 	sameStorage := before.GetStorageId() == after.GetStorageId()
-	creates := before.GetStorageId() == 0 && !sameStorage
+	// From level 14 a create may take the place of other contents, if it leaves an unfinished copy with none.
+	empties := after.GetStorageId() != 0 && protocol.IsUnfinished(after) && len(push.Updates) == 0
+	creates := !sameStorage && (before.GetStorageId() == 0 || empties)
 	edits := push.Op == pb.Op_OP_CONFIGURE && after.GetStorageId() != 0
 	switch o := checkReplacement(state, push); {
 	case o != nil:
@@ -34,7 +36,7 @@ func copyVerbatim(state *pb.State, push *pb.Push) *pb.Outcome {
 	case after.GetOrigin().GetTerm() < before.GetOrigin().GetTerm():
 		return reject(pb.Verdict_DENIED, "", "the repository has been written under a later primary")
 	case after.GetGeneration() == 0, creates != (push.Op == pb.Op_OP_CREATE), !sameStorage && !creates && after.StorageId != 0:
-		return reject(pb.Verdict_INVALID, "", "a copy needs a generation, and gets other contents only by a purge and a create")
+		return reject(pb.Verdict_INVALID, "", "a copy needs a generation, and gets other contents only after it has been purged or emptied")
 	case !edits && push.Pack != nil, !edits && !creates && len(push.Updates)+len(push.Rewinds)+len(push.Consumed) > 0:
 		return reject(pb.Verdict_INVALID, "", "only a create or a configure copies contents, and only a configure has a pack")
 	case !bringsSoundRewinds(push) || !bringsSoundRows(push, after):

@@ -79,7 +79,8 @@ func (o *op) truthful(a router.Answer) bool {
 func (o *op) justified(v *version, outcome *pb.Outcome) bool {
 	push, objects := o.push, &o.w.objects
 	revives := push.Op == pb.Op_OP_CREATE || push.Op == pb.Op_OP_UNDELETE
-	taken := protocol.Exists(v.State) || push.Op == pb.Op_OP_CREATE && v.Meta.GetStorageId() != 0
+	empties := protocol.IsVerbatim(push) && protocol.IsUnfinished(push.Meta) && push.Meta.StorageId != v.Meta.GetStorageId()
+	taken := !empties && (protocol.Exists(v.State) || push.Op == pb.Op_OP_CREATE && v.Meta.GetStorageId() != 0)
 	found := protocol.Exists(v.State) || push.Op == pb.Op_OP_CREATE || v.Meta.GetStorageId() != 0 && (revives || push.Op == pb.Op_OP_PURGE)
 	sameGeneration := push.Generation == 0 || push.Generation == v.Meta.GetGeneration()
 	holds := func(ref string, id []byte) bool { return bytes.Equal(v.refs[refIndex(ref)].ID(), id) }

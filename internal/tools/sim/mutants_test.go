@@ -149,6 +149,7 @@ var mutants = []mutant{
 	{"rule 19 does not wait for the parent", "protocol/fork.go", "case MakesFork(push):", "case false:"},
 	{"rule 21 replaces any state", "consensus/policy/replace.go", "!bytes.Equal(replace.At, protocol.ContentsID(state))", "bytes.Equal(nil, []byte{0})"},
 	{"rule 21 lets a copy take a push", "consensus/policy/copy.go", "if protocol.Follows(state) &&", "if false &&"},
+	{"rule 21 empties a copy only through a tombstone", "consensus/policy/copy.go", "== 0 || empties)", "== 0 || empties && false)"},
 	{"rule 21 copies under an earlier primary", "consensus/policy/copy.go", "after.GetOrigin().GetTerm() < before.GetOrigin().GetTerm()", "false"},
 	{"rule 21 does not wait for the stage", "protocol/fork.go", "case push.Staging != nil:", "case false:"},
 	{"rule 21 takes no objects from the stage", "consensus/replica/trial.go", " || v.Push.Staging != nil", ""},

@@ -78,6 +78,24 @@ func (s *scene) copyX(origin *pb.Origin) pb.Verdict {
 	return answer.Outcome.GetVerdict()
 }
 
+// C misses the emptying of a copy, and its return to the same storage id.
+func (s *scene) copyIsEmptied() {
+	s.create(s.a)
+	require.Equal(s.t, pb.Verdict_ACCEPTED, s.copyX(&pb.Origin{Follows: true, Term: 1, Shown: s.r.head().Position + 1}))
+	s.c.process.kill()
+	own := s.r.head().Meta.StorageId
+	for _, storageID := range []uint64{own + 2, own} {
+		seen := s.r.head()
+		push := &pb.Push{Op: pb.Op_OP_CREATE, Meta: seen.Meta.CloneVT()}
+		push.Replace = &pb.Replace{At: protocol.ContentsID(seen.State), Digest: seen.Digest, Verbatim: true}
+		push.Meta.StorageId, push.Meta.Head = storageID, protocol.RestoringHead
+		require.Equal(s.t, pb.Verdict_ACCEPTED, s.replace(push))
+		require.Nil(s.t, s.r.head().refs[refX])
+	}
+	require.Equal(s.t, pb.Verdict_ACCEPTED, s.copyX(&pb.Origin{Term: 2}))
+	s.c.start()
+}
+
 // C misses all of it, and must run the same entries later.
 func (s *scene) copyAcrossAPromotion() {
 	s.create(s.a)

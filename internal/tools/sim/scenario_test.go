@@ -86,6 +86,7 @@ func TestScenarios(t *testing.T) {
 		{"one whose stage a reopening has lost holds up no push", (*scene).replacementFromALostStage},
 		{"a replacement overwrites nothing that its client has not seen", (*scene).madeAnewBeforeAReplacement},
 		{"a copy takes no push, and after a promotion no late copying", (*scene).copyAcrossAPromotion},
+		{"a copy is emptied by one write", (*scene).copyIsEmptied},
 		{"a pull does not wait for a stalled source", (*scene).stalledSource},
 		{"a new disk is not blamed for the old one's vote", (*scene).lateWordOfALostVote},
 		{"replicas that are all suspected clear themselves", (*scene).allSuspected},

@@ -29,7 +29,6 @@ import (
 	"quorate/internal/consensus/router"
 	"quorate/internal/control/clustermap"
 	"quorate/internal/gateway"
-	"quorate/internal/gateway/push"
 	"quorate/internal/gateway/refs"
 	"quorate/internal/gateway/region/flights"
 	"quorate/internal/gateway/region/link"
@@ -68,7 +67,7 @@ type Parts struct {
 	Cluster   router.Cluster
 	Transfers gateway.Transfers
 	Lister    refs.Lister
-	Pushes    *push.Service
+	Pushes    Writer
 	Memory    *admission.Budget
 	Feed      *feed.Reader
 	Hooks     *feed.ClusterHooks
@@ -85,6 +84,8 @@ type Copier struct {
 
 	config  *config.Gateway
 	control *clustermap.Client
+	// level returns the cluster's.
+	level func() uint32
 	// life ends with the gateway. Work that several requests share runs under it.
 	life context.Context
 	// changed is fired when crew changes.
@@ -104,7 +105,7 @@ type Copier struct {
 // New returns a Copier that works until life ends. It fires the peers' Changed whenever its progress may have changed.
 func New(life context.Context, cfg *config.Gateway, control *clustermap.Client, region Region, peers *link.Peers, parts *Parts) *Copier {
 	return &Copier{
-		Parts: parts, Region: region, Peers: peers, config: cfg, control: control, life: life, changed: peers.Changed,
+		Parts: parts, Region: region, Peers: peers, config: cfg, control: control, level: control.Level, life: life, changed: peers.Changed,
 		claimed: make(chan struct{}, 1), largePacks: make(chan struct{}, maxLargePacks),
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"quorate/internal/api/types"
+	"quorate/internal/base/admission"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/region/regionpb"
@@ -59,6 +60,12 @@ func (cp *Copier) sync(ctx context.Context, repo string) error {
 func wasOvertaken(err error) bool {
 	refusal, refused := errors.AsType[*types.Error](err)
 	return errors.Is(err, errMoved) || errors.Is(err, reads.ErrGeneration) || refused && refusal.Status == http.StatusConflict
+}
+
+// Writer is push.Service, as far as a region needs it.
+type Writer interface {
+	Copy(ctx context.Context, repo string, position uint64, push *pb.Push, pack io.Reader, memory *admission.Budget) router.Answer
+	Relay(s *gateway.Session, send func(body io.Reader, size int64) (io.ReadCloser, error)) error
 }
 
 // attempt is one try to take a repository to a state of the primary's.
@@ -254,6 +261,8 @@ func (c *attempt) purge() error {
 	had, storageID := c.local.GetMeta().GetStorageId(), c.source.Summary.StorageId
 	if storageID != 0 && (had == 0 || had == storageID) {
 		return nil
+	} else if storageID != 0 && isEmptied(c.local) && c.level() >= protocol.Level14 {
+		return c.empty(storageID) // An attempt that died in startAfresh has left it so.
 	}
 	meta := c.meta()
 	if storageID != 0 {

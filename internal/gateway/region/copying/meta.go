@@ -21,7 +21,7 @@ func (c *attempt) meta() *pb.Meta {
 	if c.carriedTo.GetPosition() > from.Shown {
 		origin.CarriedTo = c.carriedTo
 	}
-	if len(c.source.LastEvents) > 0 && c.control.Level() >= protocol.Level14 {
+	if len(c.source.LastEvents) > 0 && c.level() >= protocol.Level14 {
 		origin.LastEvents = c.source.LastEvents
 	}
 	if c.owedFrom <= from.Shown {

@@ -64,14 +64,30 @@ func (c *attempt) setAside() error {
 	return cmp.Or(c.startAfresh(), errMoved) // The primary's answer was for a copy that had references.
 }
 
-// startAfresh replaces the copy by an empty, unfinished one, with no call to the primary between the two writes.
-// If this region were promoted with only the tombstone, the repository would pass for purged, and every other region would purge it too.
+// startAfresh replaces the copy by an empty, unfinished one. Replicas destroy contents when their storage id changes, so that takes
+// two writes. If this region were promoted with a tombstone between them, the repository would pass for purged, and every other region
+// would purge it too. So it passes through another storage id instead. Release 0.8.0 knows only the way through a tombstone.
 func (c *attempt) startAfresh() error {
-	if err := c.discard(); err != nil {
+	own, leave := c.local.Meta.StorageId, c.discard
+	if c.level() >= protocol.Level14 {
+		leave = func() error { return c.empty(own - 2) } // A storage id is no later than its generation, and a fork's is odd.
+	}
+	if err := leave(); err != nil {
 		return err
 	}
+	return c.empty(own)
+}
+
+// empty makes the repository an unfinished copy with no contents, under a storage id that it does not have now.
+func (c *attempt) empty(storageID uint64) error {
 	c.inherit()
-	return c.commit(&pb.Push{Op: pb.Op_OP_CREATE, Meta: c.unfinished()}, nil)
+	meta := c.unfinished()
+	meta.StorageId = storageID
+	return c.destroy(pb.Op_OP_CREATE, meta)
+}
+
+func isEmptied(state *pb.State) bool {
+	return protocol.IsPartlyCopied(state) && protocol.SameDigest(state.Digest, nil)
 }
 
 // hasUncrossedUpdates reports whether a reference has moved since the last entry that the primary's history is known to include.

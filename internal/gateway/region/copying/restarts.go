@@ -79,7 +79,7 @@ func (cp *Copier) lookAtNodes(ctx context.Context) (pause time.Duration) {
 	w.asking.Lock()
 	defer w.asking.Unlock()
 	began, stored, next, whole := time.Now(), w.last, epoch{}, true
-	if cp.control.Level() >= protocol.Level14 { // A gateway of 0.8.0 knows no epoch, and so would refuse this one's checkpoints.
+	if cp.level() >= protocol.Level14 { // A gateway of 0.8.0 knows no epoch, and so would refuse this one's checkpoints.
 		var posted epoch
 		data, err := cp.control.ReadPost(ctx, runsBoard, runsKey)
 		if err == nil && (data == nil || json.Unmarshal(data, &posted) == nil) {
