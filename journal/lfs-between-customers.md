@@ -27,8 +27,9 @@ A fork cannot go by its own references, as its admin may push any pointer.
 
 That is a write to the parent, but only when the set of hidden files has changed.
 
+A writer could publish a hidden file by pushing its pointer. [Such a push is now refused](bugs/lfs-writer-publishes-hidden-file.md).
+
 ## Still in the way
 
-- A writer who knows a hidden file's id can push its pointer to a visible branch, which makes it visible. Pushes do not read pointers.
 - Forks that were made before level 14, or before the reference was hidden, have the rows. Their admins can no longer list them.
 - In a repository with a long hidden history, the first download after each write walks that again. That was not measured.

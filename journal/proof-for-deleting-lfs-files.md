@@ -26,10 +26,20 @@ Nothing in a copy's data tells it from the original. Each gateway therefore draw
 
 - A name for each start is not enough, as a snapshot of a running cluster knows the present ones. So a gateway draws again when its name is removed or a stranger's appears, and a deleter first waits 7 s for that.
   Drawing at a fixed rate would have cost a write to control every few seconds, for good.
-- A stopped original cannot answer. A file in the state folder holds its own inode's number, which shows a copy of files. A host's name was left out, as containers change theirs.
 
-**What cannot be told:** a copy of whole disks, block by block, while every gateway of the original is stopped, paused or cut off from the store. That is also what a move to new machines looks like. The manual says to give such a drill another store.
-In that case a sweep still needs 15 days, and only an `erase` deletes at once.
+A stopped original cannot answer. The copy must then find out by itself, from something that is not on its disks.
+
+| Option | Outcome |
+|---|---|
+| The inode number of a file in the state folder | The first rule. It shows a copy of files, but not one of blocks. A copy with new gateways passed it too |
+| The host's name, or `/etc/machine-id` | Not built. They are on the disks, and containers change them |
+| The board's UUID | Not built. Only root may read it, and the machine that the tests ran on has none |
+| The kernel's boot, and the operator confirms each change | Not built. Every routine reboot would stop the sweeps |
+| **The boot, the device and the inode, and any gateway that has kept its own confirms one that has not** | **Taken.** No gateway of a copy has kept its own. The operator is asked only if all have changed at once |
+
+That is the rule that nodes have for a restart: it needs a witness, or the operator's word.
+
+**What cannot be told:** a snapshot that includes a machine's memory, while every gateway of the original is stopped, paused or cut off from the store. That is also what a live migration looks like. The manual says to give such a drill another store.
 
 ## History
 

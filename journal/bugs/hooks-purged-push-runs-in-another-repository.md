@@ -6,6 +6,6 @@ A tester of the mirrors found it. The hook server was down during the push, the 
 
 **Cause.** The server passed over only an event from before the first generation of the repository that has the name.
 
-**Fix.** It also passes over one from after its present generation. That does not tell the two apart if the older repository was undeleted or restored after the purged one was made. For that, a call would have to carry the stored name.
+**Fix.** It also passes over one from after its present generation. That does not tell the two apart if the older repository was undeleted or restored after the purged one was made. That has [its own fix](hooks-purged-push-runs-in-undeleted-repository.md).
 
 **Test.** `TestAPurgedRepositorysPushRunsNoScriptInAnother`.

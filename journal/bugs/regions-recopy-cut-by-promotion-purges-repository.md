@@ -13,6 +13,6 @@ The successor purged its own copy when it returned, so that only unsent forks ha
 **Fix.** The purge is followed at once by the creation of an unfinished copy, with no call between them. A promotion leaves that blocked, as it does any half-done copy.
 
 **Cost.** A fork that is copied again this way no longer starts from its parent's objects, so all of it crosses the link.
-The two writes are still two entries. If the gateway dies between them, and the primary is lost before another gateway goes on, the tombstone stays. The unsent fork then has the references.
+The two writes are two entries, so a gateway could still die between them. That has [its own fix](regions-recopy-dies-between-purge-and-create.md).
 
 **Test.** `TestAPromotionThatCutsASecondCopyShortLeavesTheRepositoryBlocked` in `test/regions`.

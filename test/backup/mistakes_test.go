@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 	"quorate/internal/tools/backup"
+	"quorate/internal/tools/knownissue"
 	"quorate/test/harness"
 )
 
@@ -22,6 +24,8 @@ func TestOrdinaryMistakesDestroyNothing(t *testing.T) {
 		"keep-zero":  keepingDeletedRepositoriesForZeroIsRefused,
 		"typo":       aPrefixThatMatchesNothingFails,
 		"no-cluster": aBackupOfAnEmptyClusterIntoAnothersFails,
+		"wrong-one":  aBackupOfAnotherClusterThatHasRepositoriesFails,
+		"no-upload":  aBackupWithAPointerThatWasNeverUploadedFails,
 		"wrong-path": anImportOfAnotherProjectNeedsForce,
 		"octal":      aLeadingZeroChangesNoNumber,
 		"reserved":   anImportBringsNoNameThatTablesNeed,
@@ -48,6 +52,35 @@ func aBackupOfAnEmptyClusterIntoAnothersFails(f family) {
 	wrong := harness.Start(f, "--nodes=1", "--replicas=1", "--gateways=1", "--controls=1").Try("backup", f.dir)
 	wrong.Fails(f, "it has no repository")
 	require.Contains(f, wrong.Stdout, "Up to date already: 0")
+}
+
+func aBackupOfAnotherClusterThatHasRepositoriesFails(f family) {
+	f.push(parent, "only")
+	f.save()
+	before := f.states()
+	wrong := harness.Start(f, "--nodes=1", "--replicas=1", "--gateways=1", "--controls=1")
+	wrong.Quorate("repo", "create", "unrelated")
+	run := wrong.Try("backup", f.dir)
+	require.Equal(f, before, f.states())
+	var broken error
+	if run.Code == 0 {
+		require.Contains(f, run.Stdout, "In the backup but not saved")
+		broken = errors.New("a backup of the wrong cluster exits 0")
+	}
+	knownissue.Expect(f, "backup-of-wrong-cluster-exits-0", "exits 0", broken)
+}
+
+func aBackupWithAPointerThatWasNeverUploadedFails(f family) {
+	f.pushLFS(parent, "uploaded")
+	f.work.Commit("only the pointer", "absent.bin", harness.LFSPointer("never uploaded"))
+	f.work.Git("push", f.c.Remote(0, f.name+parent), "HEAD:refs/heads/main")
+	run := f.c.Try("backup", f.dir, "--prefix", f.name)
+	require.Len(f, f.savedLFS("uploaded"), 1)
+	var broken error
+	if run.Code == 0 {
+		broken = errors.New("a backup without the file exits 0")
+	}
+	knownissue.Expect(f, "backup-passes-pointer-never-uploaded", "exits 0", broken)
 }
 
 func anImportOfAnotherProjectNeedsForce(f family) {
