@@ -159,7 +159,8 @@ func TestAWebhookIsToldOfEveryReopening(t *testing.T) {
 	require.Len(t, told, 2, "it is told though no push follows")
 	require.EqualValues(t, 2, told[0].Events[0].Position)
 	resetID := types.FormatCursor(protocol.NewMark(first, r.entries[1].Id))
-	require.Equal(t, feed.Delivery{Repository: "app", Generation: 1, ID: resetID, LostThrough: first, Events: []types.Event{}}, told[1])
+	reset := feed.Delivery{Repository: "app", StoredSum: protocol.StoredSum("app"), Generation: 1, ID: resetID, LostThrough: first, Events: []types.Event{}}
+	require.Equal(t, reset, told[1])
 
 	r.reopen(second)
 	r.commit(&pb.Push{Op: pb.Op_OP_CONFIGURE}, r.current().Meta.CloneVT())

@@ -88,7 +88,7 @@ func (s *scene) copyIsEmptied() {
 		seen := s.r.head()
 		push := &pb.Push{Op: pb.Op_OP_CREATE, Meta: seen.Meta.CloneVT()}
 		push.Replace = &pb.Replace{At: protocol.ContentsID(seen.State), Digest: seen.Digest, Verbatim: true}
-		push.Meta.StorageId, push.Meta.Head = storageID, protocol.RestoringHead
+		push.Meta.StorageId, push.Meta.Head, push.Meta.Origin.Shown = storageID, protocol.RestoringHead, seen.Position+1
 		require.Equal(s.t, pb.Verdict_ACCEPTED, s.replace(push))
 		require.Nil(s.t, s.r.head().refs[refX])
 	}
