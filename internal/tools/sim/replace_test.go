@@ -72,6 +72,7 @@ func (s *scene) copyX(origin *pb.Origin) pb.Verdict {
 	digest.Change(refNames[refX], old.ID(), c.ID())
 	push := pushOf(update(refX, old, c))
 	push.Op, push.Meta = pb.Op_OP_CONFIGURE, seen.Meta.CloneVT()
+	push.Meta.Head = refNames[refMain] // It finishes a copy that was emptied.
 	push.Meta.Origin, push.Replace = origin, &pb.Replace{At: protocol.ContentsID(seen.State), Digest: digest.Bytes(), Verbatim: true}
 	answer := s.push(s.g1, push, c)
 	s.wait(time.Second)
