@@ -42,3 +42,9 @@ func TestALongSortGivesWay(t *testing.T) {
 	}), 1024)
 	require.True(t, slices.IsSorted(list))
 }
+
+func TestARunnerKeepsItsProcessorForAsLongAsOthersDid(t *testing.T) {
+	require.Equal(t, time.Millisecond, keepAfter(time.Microsecond))
+	require.Equal(t, 8*time.Millisecond, keepAfter(8*time.Millisecond))
+	require.Equal(t, 10*time.Millisecond, keepAfter(time.Minute), "after a pause of the process")
+}

@@ -78,3 +78,29 @@ func BenchmarkEchoBesideLongWork(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkShareBesideLongWork reports how much of one processor a loop that always has tasks gets.
+func BenchmarkShareBesideLongWork(b *testing.B) {
+	const taskTime = 50 * time.Microsecond
+	for name, step := range map[string]func(){"plain": func() {}, "giving way": GiveWay} {
+		b.Run(name, func(b *testing.B) {
+			onOneProcessor(b, step)
+			var tasks sync.WaitGroup
+			var next func()
+			left := b.N
+			next = func() {
+				for began := now(); now()-began < taskTime; {
+				}
+				if left--; left > 0 {
+					Go(next)
+				} else {
+					tasks.Done()
+				}
+			}
+			tasks.Add(1)
+			Go(next)
+			tasks.Wait()
+			b.ReportMetric(float64(b.N)*float64(taskTime)/float64(b.Elapsed()), "share")
+		})
+	}
+}

@@ -44,8 +44,12 @@ import (
 	"quorate/internal/base/tenant"
 )
 
-// yieldGap is how long a runner keeps its processor from other goroutines, once the runners have all the processors.
-const yieldGap = time.Millisecond
+// keepAfter returns how long a runner keeps its processor from other goroutines, once the runners have all the processors.
+// That is as long as those last kept it. Go lets one that never gives way run for 10 to 20 ms, so a fixed millisecond would leave the loop a twentieth.
+func keepAfter(yielded time.Duration) time.Duration {
+	const least, most = time.Millisecond, 10 * time.Millisecond
+	return min(max(yielded, least), most)
+}
 
 // scheduler is the one loop of a process. Like Go's own scheduler it is global, so that any code can call Detach.
 type scheduler struct {
@@ -234,7 +238,7 @@ func (s *scheduler) run() {
 	r := &runner{}
 	s.mu.Lock()
 	s.starting = false
-	for yieldedAt := now(); ; {
+	for yieldAt := now() + keepAfter(0); ; {
 		at := now()
 		switch {
 		case !s.polling && (s.queue.len() == 0 || at-s.polledAt > s.load.pollGap):
@@ -242,14 +246,15 @@ func (s *scheduler) run() {
 		case s.queue.len() == 0:
 			s.unlock()
 			return
-		case len(s.running)+1 >= s.load.processors && at-yieldedAt > yieldGap:
+		case len(s.running)+1 >= s.load.processors && at > yieldAt:
 			s.running, r.task = append(s.running, r), nil
 			s.due.watchdog = s.watchdog.postpone(at)
 			s.unlock()
 			runtime.Gosched()
 			s.mu.Lock()
 			s.release(r)
-			yieldedAt = now()
+			back := now()
+			yieldAt = back + keepAfter(back-at)
 		default:
 			s.runNext(r, at)
 		}

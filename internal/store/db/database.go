@@ -257,7 +257,9 @@ func (d *DB) Between(lower, upper []byte, each func(key, value []byte) error) er
 	if err != nil {
 		return err
 	}
+	var steps loop.Steps
 	for it.First(); it.Valid() && err == nil; it.Next() {
+		steps.Take()
 		var value []byte
 		value, err = it.ValueAndErr()
 		if err == nil {
