@@ -20,7 +20,8 @@ func newSession(t *testing.T) *gateway.Session {
 // A new field fails this test until HeaderFor passes it on, or it is listed as one that each gateway works out for itself.
 func TestAFollowerPassesOnAllThatItsClientChose(t *testing.T) {
 	ownOfEach := []string{
-		"Ctx", "Repo", "Subject", "Issuers", "MayWrite", "Operator", "Writable", "Stateful", "SizeHint", "Memory", "Authorized", "Conn", "Follows", "Names",
+		"Ctx", "Repo", "Subject", "Issuers", "MayWrite", "Admin", "Operator", "Writable", "Stateful", "SizeHint", "Memory", "Authorized",
+		"Conn", "Follows", "Names",
 	}
 	for field := range reflect.TypeFor[gateway.Session]().Fields() {
 		if !field.IsExported() || slices.Contains(ownOfEach, field.Name) {
