@@ -1,10 +1,12 @@
 package memory
 
 import (
+	"math/rand/v2"
 	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,6 +24,11 @@ const (
 	maxBusyFactor = 2
 	// A heap that is large anyway gets room in proportion, even beyond the budget, or collecting would never end.
 	minGCPercent = 30
+	// Only memory that this many collections in a row have found live may take the process beyond its budget.
+	lastingCycles = 3
+	// Each cycle gives up a random part of its room, up to one in staggerPart. Replicas make the same garbage,
+	// and would otherwise collect together, which leaves no quick majority.
+	staggerPart = 4
 	// The runtime scales its least heap, of this size, by the percentage too.
 	leastHeapBytes = 4 << 20
 	// mappedBytes is about the most that mapped files add to a process's memory.
@@ -55,15 +62,31 @@ var tuning sync.Mutex
 type cycle struct {
 	began          time.Time
 	allocatedBytes int64
+	// scannedBytes is what the last few collections found live, the latest first.
+	scannedBytes [lastingCycles]int64
 }
 
-func markCycle() cycle { return cycle{time.Now(), total("/gc/heap/allocs:bytes")} }
+func markCycle() cycle {
+	return cycle{began: time.Now(), allocatedBytes: total("/gc/heap/allocs:bytes")}
+}
+
+// follow takes in what a collection has found after the last cycle, and returns how much has been live for lastingCycles.
+//
+// A collection counts as live all that is allocated while it marks. So one that was kept from its processor finds twice
+// what there is. A limit that followed that would let the next cycle's garbage take the process out of its container.
+func (c *cycle) follow(last cycle, scannedBytes int64) (lastingBytes int64) {
+	c.scannedBytes[0] = scannedBytes
+	copy(c.scannedBytes[1:], last.scannedBytes[:])
+	return slices.Min(c.scannedBytes[:])
+}
 
 // heap is what the collector's goals follow from.
 type heap struct {
 	// scannedBytes is live memory that a collection visits, and outsideBytes what the runtime holds apart from the heap.
 	scannedBytes, outsideBytes int64
-	garbageBytesPerSecond      float64
+	// passingBytes is the part of scannedBytes that has not lasted yet.
+	passingBytes          int64
+	garbageBytesPerSecond float64
 }
 
 // retune runs after each collection. A fixed percentage would collect a small,
@@ -72,13 +95,13 @@ type heap struct {
 func retune(last cycle) {
 	tuning.Lock()
 	defer tuning.Unlock()
-	next := markCycle()
-	percent, limit := collectorGoals(runtimeBudget(), runtime.GOMAXPROCS(0), heap{
-		scannedBytes:          total("/gc/heap/live:bytes", "/gc/scan/stack:bytes", "/gc/scan/globals:bytes"),
-		outsideBytes:          outsideHeap(),
+	next, scanned := markCycle(), total("/gc/heap/live:bytes", "/gc/scan/stack:bytes", "/gc/scan/globals:bytes")
+	h := heap{
+		scannedBytes: scanned, passingBytes: scanned - next.follow(last, scanned), outsideBytes: outsideHeap(),
 		garbageBytesPerSecond: float64(next.allocatedBytes-last.allocatedBytes) / max(next.began.Sub(last.began), time.Millisecond).Seconds(),
-	})
-	debug.SetGCPercent(percent)
+	}
+	percent, limit := collectorGoals(runtimeBudget(), runtime.GOMAXPROCS(0), h)
+	debug.SetGCPercent(staggered(percent, limit, h, rand.Float64()))
 	debug.SetMemoryLimit(limit)
 	runtime.AddCleanup(new([32]byte), retune, next)
 }
@@ -90,7 +113,13 @@ func collectorGoals(budgetBytes int64, cores int, h heap) (percent int, limitByt
 	usualRoom := min(int64(cores)*garbageBytesPerCore, budgetBytes/1000*int64(garbage))
 	busyRoom := min(int64(h.garbageBytesPerSecond*busyCycle.Seconds()), maxBusyFactor*h.scannedBytes)
 	percent = max(minGCPercent, int(100*max(usualRoom, busyRoom)/max(h.scannedBytes, leastHeapBytes)))
-	return percent, max(budgetBytes, h.outsideBytes+h.scannedBytes*(100+minGCPercent)/100)
+	return percent, max(budgetBytes, h.outsideBytes+(h.scannedBytes-h.passingBytes)*(100+minGCPercent)/100)
+}
+
+// staggered returns the percentage for one cycle, given a draw from 0 to 1. The room is what the limit leaves, if that is less.
+func staggered(percent int, limitBytes int64, h heap, draw float64) int {
+	belowLimit := 100 * float64(limitBytes-h.outsideBytes-h.scannedBytes) / float64(max(h.scannedBytes, leastHeapBytes))
+	return max(minGCPercent, int(min(float64(percent), belowLimit)*(1-draw/staggerPart)))
 }
 
 // releaseWhenIdle gives garbage back to the system. The runtime would keep it until the next collection.

@@ -48,3 +48,26 @@ func TestOnlyALargeBusyHeapGetsMoreRoom(t *testing.T) {
 	assert.EqualValues(t, 800, roomMib(400, 5000))
 	assert.EqualValues(t, 128, roomMib(20, 5000), "a stream through a small heap is cheap to collect")
 }
+
+// These are the sizes that a starved gateway found, whose true use stayed at 56 MiB.
+func TestOnlyMemoryThatLastsRaisesTheLimit(t *testing.T) {
+	limits := func(foundMib ...int64) (limitsMib []int64) {
+		var last cycle
+		for _, found := range foundMib {
+			var next cycle
+			h := heap{scannedBytes: found * mib, passingBytes: found*mib - next.follow(last, found*mib)}
+			_, limit := collectorGoals(96*mib, 2, h)
+			limitsMib, last = append(limitsMib, limit/mib), next
+		}
+		return limitsMib
+	}
+	assert.Equal(t, []int64{96, 96, 96, 96, 96, 96}, limits(52, 46, 56, 112, 87, 57))
+	assert.Equal(t, []int64{96, 96, 96, 260}, limits(50, 200, 200, 200))
+}
+
+func TestReplicasGetDifferentRoomEvenAtTheirLimit(t *testing.T) {
+	h := heap{scannedBytes: 500 * mib}
+	assert.Equal(t, []int{200, 150}, []int{staggered(200, 4*gib, h, 0), staggered(200, 4*gib, h, 1)})
+	assert.Equal(t, []int{100, 75}, []int{staggered(200, 1000*mib, h, 0), staggered(200, 1000*mib, h, 1)})
+	assert.Equal(t, minGCPercent, staggered(200, 500*mib, h, 1))
+}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/crypto/ssh"
 
 	"quorate/internal/base/admission"
+	"quorate/internal/base/memory"
 	"quorate/internal/base/wake"
 )
 
@@ -36,6 +37,7 @@ type meteredConn struct {
 	// ctx ends with the connection.
 	ctx     context.Context
 	changed wake.Broadcast
+	garbage memory.Brake
 
 	mu   sync.Mutex
 	held *admission.Reservation
@@ -75,6 +77,7 @@ func (c *meteredConn) Read(p []byte) (int, error) {
 		}
 	}
 	n, err := c.Conn.Read(p)
+	c.garbage.Add(n) // The library makes a new buffer for each packet, even for input that is only discarded.
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.unread = min(c.unread+int64(n), int64(c.channels)*channelWindow)
