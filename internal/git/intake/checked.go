@@ -158,6 +158,9 @@ func (c *Checked) keepEntry(j *job, i int32, object, from *base) error {
 // keep adds a new object, and returns the depth at which it will be stored.
 func (c *Checked) keep(id git.ID, packed git.Packed, buffer pack.Buffer) uint32 {
 	content := buffer.Data
+	// A file that comes whole is new, or has no likeness to its last version. Few of those are read soon, they are most of
+	// the bytes that are pushed, and reading one takes a single inflation. So it is cached only once it has been read.
+	worthCaching := packed.Kind != git.Blob || packed.Depth > 0
 	tooDeep := int(packed.Depth) > min(maxStoredDepth, 1+len(content)/bytesPerDelta)
 	chosen := tooDeep && id.Prefix()%uint64(min(maxStoredDepth, 1+len(content)/bytesPerSparedDelta)) == 0
 	if chosen && c.rewrittenBytes+len(content) <= maxRewrittenBytes || packed.Depth >= maxDeferredDepth {
@@ -165,7 +168,7 @@ func (c *Checked) keep(id git.ID, packed git.Packed, buffer pack.Buffer) uint32 
 		packed = git.Packed{Kind: packed.Kind, Size: uint64(len(content)), Deflated: pack.Deflate(content)}
 		c.bytes += cap(packed.Deflated)
 	}
-	if content != nil && !buffer.Mapped {
+	if worthCaching && content != nil && !buffer.Mapped {
 		c.all.Cache.Add(id, git.Object{Kind: packed.Kind, Data: content}, packed.Depth)
 	}
 	c.add(id, packed)

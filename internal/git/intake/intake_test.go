@@ -48,6 +48,18 @@ func TestThinPushesOfRealGitBuildOnEachOther(t *testing.T) {
 	})
 }
 
+func TestAPushCachesTheFilesThatItEditsButNotNewOnes(t *testing.T) {
+	repo := gittest.New(t, git.SHA1)
+	repo.Commit("first", "edited", string(version(0).Data))
+	s := newServer(t, repo.Store("main"))
+	repo.Commit("second", "edited", string(version(1).Data), "new", "unlike any other")
+	s.accept(repo.Pack("main", "^main~"))
+	for name, wanted := range map[string]bool{"main": true, "main^{tree}": true, "main:edited": true, "main:new": false} {
+		_, cached := s.Cache.Get(repo.ID(name))
+		require.Equal(t, wanted, cached, name)
+	}
+}
+
 func TestAStagedThinPackIsCompletedAsGitWouldIndexIt(t *testing.T) {
 	gittest.EachFormat(t, func(t *testing.T, format git.Format) {
 		repo := gittest.New(t, format)
