@@ -128,7 +128,9 @@ func Lock(disk vfs.FS, dir string) (*pebble.Lock, error) {
 func Open(o Options) (*DB, error) {
 	// Writes stop when this many memtables are full. The last one is seldom needed, so the share pays for the others.
 	const memtables = 4
-	d := &DB{report: o.Damaged, dir: o.Dir, pacer: newPacer(memory.Memtables.Bytes() / (memtables - 1))}
+	// Pebble keeps a spare one too, however little is written. Larger ones save few writes to tables, and take longer to flush.
+	const maxMemtableBytes = 32 << 20
+	d := &DB{report: o.Damaged, dir: o.Dir, pacer: newPacer(min(memory.Memtables.Bytes()/(memtables-1), maxMemtableBytes))}
 	d.files = watchedFS{o.FS, d}
 	options := &pebble.Options{
 		Lock: o.Lock, ReadOnly: o.ReadOnly,
