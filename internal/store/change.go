@@ -98,6 +98,7 @@ func (s *Store) begin(r *repo, b db.Batch) *change {
 	c := changes.Get().(*change)
 	c.s, c.r, c.was, c.batch = s, r, r.state.Load(), b
 	c.repoState = *c.was
+	c.restedEntry = nil
 	c.tableChange, c.objectChange = c.tables.Change(b), c.objects.Change(b, r.keys)
 	return c
 }

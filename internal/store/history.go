@@ -32,7 +32,7 @@ func (v *View) keptWithin(after uint64, maxBytes int, each func(*db.StoredEntry)
 	}
 	more := true
 	if after+1 < inMemory {
-		err := v.s.db.Sequence(v.r.keys.Part(db.EntryPart), after+1, inMemory, func(value []byte) error {
+		take := func(value []byte) error {
 			if len(value) > maxBytes {
 				return git.ErrLarge
 			}
@@ -45,8 +45,14 @@ func (v *View) keptWithin(after uint64, maxBytes int, each func(*db.StoredEntry)
 				return db.ErrStop
 			}
 			return nil
-		})
-		if err != nil {
+		}
+		var err error
+		if last := v.state.restedEntry; last != nil && after+2 == inMemory {
+			err = take(last)
+		} else {
+			err = v.s.db.Sequence(v.r.keys.Part(db.EntryPart), after+1, inMemory, take)
+		}
+		if err != nil && !errors.Is(err, db.ErrStop) {
 			return err
 		}
 	}

@@ -14,6 +14,10 @@ import (
 
 // A state's row, ancestors and newest entries are dozens of objects, all of which each collection must visit (see package idle).
 // So in a repository that is not in use, the row and the ancestors rest as one string, and the entries are left to the database.
+// Only the last entry is kept, still encoded, as a gateway that is one push behind asks for it.
+
+// maxRestingUpdates bounds that entry.
+const maxRestingUpdates = 32
 
 // stateCell holds a repository's state, in either form.
 type stateCell struct{ atomic.Pointer[repoState] }
@@ -44,6 +48,9 @@ func (st repoState) resting() *repoState {
 	_, rowErr := st.row.MarshalToSizedBufferVT(b[4:][:rowBytes])
 	_, err := st.ancestors.MarshalToSizedBufferVT(b[4+rowBytes:])
 	protocol.Assert(rowErr == nil && err == nil, "what was stored can be encoded again")
+	if n := len(st.newest); n > 0 && st.newest[n-1].updates <= maxRestingUpdates {
+		st.restedEntry, _ = st.newest[n-1].MarshalVT() // Without it, readers ask the database.
+	}
 	st.row, st.ancestors, st.newest, st.updates, st.encoded = nil, nil, nil, 0, b
 	return &st
 }

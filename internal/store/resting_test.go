@@ -37,10 +37,12 @@ func TestARepositoryWakesAsItWas(t *testing.T) {
 
 	now := n.view(demo).state
 	require.True(t, was.row.EqualVT(now.row) && was.ancestors.EqualVT(now.ancestors))
+	require.NotNil(t, now.restedEntry)
 	for _, logged := range was.newest {
 		require.True(t, logged.EqualVT(must(n.view(demo).entry(logged.Entry.Position))))
 	}
 	n.grow(demo, client, 1)
+	require.Nil(t, n.view(demo).state.restedEntry)
 	n.requireSound(demo)
 }
 
@@ -60,5 +62,5 @@ func TestAnIdleRepositoryKeepsFewObjects(t *testing.T) {
 	kept := allocations.In("store", "protocol", "git/").Of(func() { fill("counted") }).KeptObjects / repos
 	t.Logf("%d objects", kept)
 	require.Positive(t, kept)
-	require.LessOrEqual(t, kept, int64(20))
+	require.LessOrEqual(t, kept, int64(22))
 }

@@ -29,6 +29,8 @@ type repoState struct {
 	// and those that readers are likely to ask for. Updates counts theirs.
 	newest  []loggedEntry
 	updates int
+	// restedEntry, unless nil, is the encoded StoredEntry at the published position. A rest sets it, and any change clears it.
+	restedEntry []byte
 
 	// objects has the published storage id's, and any packs brought for a later one.
 	objects objects.Set
