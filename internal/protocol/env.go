@@ -52,7 +52,7 @@ type Peer struct {
 }
 
 // Is reports whether p is the member m.
-func (p Peer) Is(m *pb.Member) bool { return p.Node == m.Node && p.Disk == m.Disk }
+func (p Peer) Is(m *pb.Member) bool { return p.Disk == m.Disk && p.Node == m.Node }
 
 // Body is the content of a message.
 type Body = pb.Body

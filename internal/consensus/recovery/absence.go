@@ -94,7 +94,7 @@ type keeper struct {
 	id uint64
 	// voids is the highest count that its note may have.
 	voids uint64
-	// noted has the version in which it has stored each group.
+	// noted has, for each group that it has stored, the last version in which that note is sure to hold.
 	noted map[uint32]uint64
 	// trusted is the operator's last word before it became a keeper, which says nothing about it.
 	trusted int64
@@ -249,7 +249,7 @@ func (r *Recovery) Stop(done func()) {
 	r.Review()
 }
 
-// declare has every member that is up keep a note of an absence, in the present version of each group. It reports whether one does not yet.
+// declare has every member that is up keep a note of an absence in each group. It reports whether one does not yet.
 func (r *Recovery) declare(absent protocol.Peer, o *outage) (unfinished bool) {
 	voids := r.Cluster.Voids(r.Self, absent.Disk)
 	if a := r.absent[absent]; a != nil {
@@ -331,13 +331,15 @@ func (o *outage) nextPage() []uint32 {
 	return page
 }
 
-// notesDue returns the groups for which each member has yet to store a note.
+// notesDue returns the groups for which each member has yet to store a note. One that it has is renewed only if that makes it last longer.
+// It does not when a group turns joint, so the refill of an absent disk's groups causes no declaration.
 func (r *Recovery) notesDue(absent protocol.Peer, groups []uint32, voids uint64) map[protocol.Peer][]*pb.NotedGroup {
 	due := map[protocol.Peer][]*pb.NotedGroup{}
 	for _, group := range groups {
 		config := r.Map.Config(group)
+		until := lastVersionOf(config.Version, protocol.IsJoint(config))
 		for _, member := range r.keepersFor(absent, config) {
-			if k := r.keeper(absent, member); k == nil || k.id == 0 || k.voids < voids || k.noted[group] != config.Version {
+			if k := r.keeper(absent, member); k == nil || k.id == 0 || k.voids < voids || k.noted[group] < until {
 				due[member] = append(due[member], &pb.NotedGroup{Group: group, Version: config.Version, Joint: protocol.IsJoint(config), AfterLoss: r.loss})
 			}
 		}
@@ -366,7 +368,7 @@ func (r *Recovery) keepersFor(absent protocol.Peer, config *pb.Config) (members 
 			continue
 		}
 		for _, member := range r.others(s) {
-			if member != absent && r.isUp(member) && !r.excluded.Load().bars(member, r.self, config) && !slices.Contains(members, member) {
+			if member != absent && r.isUp(member) && !r.excludes(member, config) && !slices.Contains(members, member) {
 				members = append(members, member)
 			}
 		}
@@ -378,7 +380,7 @@ func (r *Recovery) askToKeep(member protocol.Peer, k *keeper, n *pb.Note) {
 	noted := k.noted
 	r.askKeeper(member, k, &pb.Message_Declare{Declare: &pb.Declare{Note: n, Id: k.id, Serial: r.nextSerial()}}, declareTimeout, func(m *pb.Message) {
 		for _, g := range m.GetNoted().GetGroups() {
-			noted[g.Group] = g.Version
+			noted[g.Group] = lastVersionOf(g.Version, g.Joint)
 		}
 	})
 }

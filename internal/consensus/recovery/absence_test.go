@@ -43,13 +43,17 @@ func TestTheWorkOfARefillsStepDoesNotGrowWithTheGroups(t *testing.T) {
 
 		reads := cluster.CountReads()
 		for group := range uint32(steps) {
-			cluster.Learn(&pb.Config{Group: group, Version: 2, Members: []*pb.Member{a, b, old}, Next: []*pb.Member{a, b, fresh}})
-			r.MapChanged()
-			run(time.Second)
-			require.EqualValues(t, 2, noted[group], "the note is renewed")
-			cluster.Learn(&pb.Config{Group: group, Version: 3, Members: []*pb.Member{a, b, fresh}})
-			r.MapChanged()
-			run(time.Second)
+			change := func(version uint64, members, next []*pb.Member) {
+				cluster.Learn(&pb.Config{Group: group, Version: version, Members: members, Next: next})
+				r.MapChanged()
+				run(time.Second)
+			}
+			change(2, []*pb.Member{a, b, old}, []*pb.Member{a, b, fresh})
+			require.EqualValues(t, 1, noted[group], "a new note would last no longer")
+			change(3, []*pb.Member{a, b, old}, nil)
+			require.EqualValues(t, 3, noted[group], "the move was given up, and the note is renewed")
+			change(4, []*pb.Member{a, b, old}, []*pb.Member{a, b, fresh})
+			change(5, []*pb.Member{a, b, fresh}, nil)
 		}
 		return reads.Load()
 	}

@@ -56,10 +56,15 @@ func (r *Recovery) keep(n *pb.Note) {
 // come back, since the declarer forgets a keeper that it has no group with. That takes three versions at least, and the keeper's promise.
 func (r *Recovery) holds(g *pb.NotedGroup) bool {
 	version := r.Map.Config(g.Group).GetVersion()
-	if g.Joint {
-		return version <= g.Version+1
+	return version <= lastVersionOf(g.Version, g.Joint) || !g.Joint && r.Replica.Promised(g.Group).GetVersion() <= g.Version
+}
+
+// lastVersionOf returns the last version in which a note is sure to hold, if it was stored in the given one.
+func lastVersionOf(version uint64, joint bool) uint64 {
+	if joint {
+		return version + 1
 	}
-	return version <= g.Version+2 || r.Replica.Promised(g.Group).GetVersion() <= g.Version
+	return version + 2
 }
 
 // notesNaming returns the notes by a member or about it, each with those of some groups in which it holds.
