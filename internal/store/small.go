@@ -208,11 +208,10 @@ func checkRestsOn(held objects.Set, snapshot *pb.Snapshot) error {
 
 // bringsAllHistory reports whether a snapshot has every entry from the first on, and each value that they replaced is brought or held.
 // No peer then has anything to add.
-func bringsAllHistory(snapshot *pb.Snapshot, batch *objects.Batch, held objects.Set) bool {
+func bringsAllHistory(snapshot *pb.Snapshot, brought git.IDSet, held objects.Set) bool {
 	if len(snapshot.Entries) == 0 || snapshot.Entries[0].Position != 1 {
 		return false
 	}
-	brought := batch.IDs()
 	for _, entry := range snapshot.Entries {
 		for old := range protocol.RefsChangedBy(entry) {
 			if len(old) == 0 || brought.Has(old) {

@@ -112,7 +112,7 @@ func (c *change) install(snapshot *pb.Snapshot) error {
 	if state == nil {
 		state = &pb.State{}
 	}
-	batch, err := c.checkObjects(snapshot)
+	batch, brought, err := c.checkObjects(snapshot)
 	if err == nil {
 		err = c.checkAddedRewinds(snapshot)
 	}
@@ -137,7 +137,7 @@ func (c *change) install(snapshot *pb.Snapshot) error {
 	if protocol.IsFork(state.Meta) {
 		c.plan(relinkTask)
 	}
-	if state.Position != 0 && !bringsAllHistory(snapshot, batch, c.linkedOn(state.Meta.GetStorageId())) { // A purged repository has events too.
+	if state.Position != 0 && !bringsAllHistory(snapshot, brought, c.linkedOn(state.Meta.GetStorageId())) { // A purged repository has events too.
 		c.plan(historyTask)
 	}
 	if err := c.tableChange.Replace(snapshot.Refs); err != nil {
@@ -228,13 +228,13 @@ func (s *Store) DropPurged(repo string, snapshot *pb.Snapshot) error {
 	return cmp.Or(err, outcome)
 }
 
-// checkObjects returns the objects that a snapshot brings and the replica lacks. With those it must have every reference's.
-func (c *change) checkObjects(snapshot *pb.Snapshot) (*objects.Batch, error) {
+// checkObjects returns the objects that a snapshot brings and the replica lacks, and their ids. With those it must have every reference's.
+func (c *change) checkObjects(snapshot *pb.Snapshot) (*objects.Batch, git.IDSet, error) {
 	meta := snapshot.State.GetMeta()
 	held := c.objectsOn(meta.GetStorageId())
 	batch, err := held.ParseBatch(snapshot.Objects)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	source, brought := held.Source(git.Format(meta.GetFormat())), batch.IDs()
 	for _, ref := range snapshot.Refs {
@@ -242,12 +242,12 @@ func (c *change) checkObjects(snapshot *pb.Snapshot) (*objects.Batch, error) {
 			continue
 		}
 		if has, err := source.Has(git.IDOf(ref.Id)); err != nil {
-			return nil, err
+			return nil, nil, err
 		} else if !has {
-			return nil, fmt.Errorf("%w: %s names %x, which is not here", replica.ErrRecheck, ref.Name, ref.Id)
+			return nil, nil, fmt.Errorf("%w: %s names %x, which is not here", replica.ErrRecheck, ref.Name, ref.Id)
 		}
 	}
-	return batch, nil
+	return batch, brought, nil
 }
 
 func (c *change) putCopied(data []byte) (address uint64, _ error) {

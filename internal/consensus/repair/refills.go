@@ -10,11 +10,13 @@ import (
 
 // A new disk, or a new member of a group, lacks thousands of repositories, and nearly all are small. To repair each by itself
 // would cost far more than its bytes do. So each waits as a name, in the line of a peer that has it, and one request copies a batch.
-// A batch starts as one repair that can wait does, so refills give way to pushes in the same way.
+// A full batch takes as much of the pace as one repair that can wait does, so refills give way to pushes in the same way.
 
 const (
 	// batchRepos small repositories take a few milliseconds to read, and as long to store.
 	batchRepos = 24
+	// A batch's request and its sync cost about as much as batchOverhead of those.
+	batchOverhead = 4
 	// maxBatches are in progress at once, and two while pushes have to wait. One source has half of them at most, so one that hangs holds up only its own line.
 	maxBatches = 4
 	// familyGap spaces the looks at the families whose forks wait. A head that is copied by itself ends no batch.
@@ -56,6 +58,8 @@ type Refills struct {
 	// batches counts those in progress, and copying their repositories.
 	batches, copying int
 	pacing           bool
+	// credit is what is left of the last turn of the pace, in repositories. The moves of small groups bring only a few at a time.
+	credit int
 	// forks has, by family, those whose turn has come before their head has. They are in no line. Looking is set while a look at them is due.
 	forks   map[string][]*refill
 	looking bool
@@ -133,7 +137,7 @@ func (r *Refills) Proceed() {
 		return
 	}
 	r.pacing = true
-	r.queue.Pace(func() {
+	next := func() {
 		if i := r.nextSource(); i >= 0 {
 			s := r.sources[i]
 			r.sources = append(slices.Delete(r.sources, i, i+1), s)
@@ -141,6 +145,14 @@ func (r *Refills) Proceed() {
 		}
 		r.pacing = false
 		r.Proceed()
+	}
+	if r.credit > 0 {
+		next()
+		return
+	}
+	r.queue.Pace(func() {
+		r.credit += batchRepos + batchOverhead
+		next()
 	})
 }
 
@@ -177,6 +189,7 @@ func (r *Refills) startBatch(s *source) {
 			}
 		}
 	}
+	r.credit -= len(repos) + batchOverhead
 	s.batches, r.batches, r.copying = s.batches+1, r.batches+1, r.copying+len(repos)
 	r.start(s.node, repos, func() {
 		s.batches, r.batches, r.copying = s.batches-1, r.batches-1, r.copying-len(repos)

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -45,4 +46,30 @@ func TestForksWaitForTheirHeadAndHoldUpNobodyElse(t *testing.T) {
 	end()
 	require.Zero(t, r.Len())
 	require.Len(t, env.due, 1, "nothing is left to look at")
+}
+
+func TestSmallBatchesShareATurnOfThePace(t *testing.T) {
+	turnsFor := func(repos, atOnce int) (turns int) {
+		queue := NewQueue(func() int { return 2 }, 1, nil)
+		queue.Pace = func(allow func()) {
+			turns++
+			allow()
+		}
+		var r *Refills
+		r = NewRefills(&timers{}, queue, func(_ string, repos []string, done func()) {
+			for _, repo := range repos {
+				r.Remove(repo)
+			}
+			done()
+		}, nil)
+		for i := 1; i <= repos; i++ {
+			if r.Add(strconv.Itoa(i), Ahead{Position: 1}, "peer", true); i%atOnce == 0 {
+				r.Proceed()
+			}
+		}
+		require.Zero(t, r.Len())
+		return turns
+	}
+	require.Equal(t, 10, turnsFor(10*batchRepos, batchRepos))
+	require.Equal(t, 26, turnsFor(10*batchRepos, 2))
 }

@@ -19,7 +19,8 @@ func (r *Replica) Refill(ahead []*pb.Summary, source string) { r.refill(ahead, s
 
 // refill has those that a move waits for go first.
 func (r *Replica) refill(ahead []*pb.Summary, source string, first bool) {
-	isAlone := len(ahead)+r.refills.Len() == 1 // A batch of one would save nothing.
+	// One that is found by itself has mostly just been created, and its few entries are on their way. A move's may have a long history.
+	isAlone := !first && len(ahead)+r.refills.Len() == 1
 	for _, s := range ahead {
 		if p := r.inMemory(s.Repo); !isAlone && (p == nil || p.row == nil || p.fitsBatch()) {
 			lineage := r.Map.Config(r.Map.Group(s.Repo)).GetLineage()

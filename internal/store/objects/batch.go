@@ -69,7 +69,7 @@ func (b *Batch) Size() Size { return Size{uint64(len(b.objects)), uint64(len(b.s
 
 // IDs returns the batch's objects.
 func (b *Batch) IDs() git.IDSet {
-	ids := git.IDSet{}
+	ids := make(git.IDSet, len(b.objects))
 	for i := range b.objects {
 		ids[b.objects[i].id] = struct{}{}
 	}
