@@ -25,6 +25,8 @@ type holdings struct {
 	// promises has those that are not yet durable here.
 	promises map[uint32]*pb.Epoch
 	askedAt  time.Time
+	// prunedAt is the count of the map's changes when every one of the groups was last known to apply, or zero.
+	prunedAt uint64
 }
 
 type heldGroup struct {
@@ -42,6 +44,7 @@ func newHoldings(now time.Time) *holdings {
 func (h *holdings) add(more *holdings) {
 	maps.Copy(h.groups, more.groups)
 	maps.Copy(h.promises, more.promises)
+	h.prunedAt = min(h.prunedAt, more.prunedAt)
 }
 
 func (h *holdings) forget(group uint32, repo string) {
@@ -120,7 +123,17 @@ func (r *Recovery) caughtUp(member protocol.Peer, theirs *holdings) bool {
 			delete(theirs.promises, group)
 		}
 	}
-	maps.DeleteFunc(theirs.groups, func(group uint32, _ heldGroup) bool { return !r.stillApplies(member, group, theirs) })
+	var doubted []uint32
+	if theirs.prunedAt == 0 {
+		theirs.prunedAt, doubted = r.Map.ChangesOf(r.Self), slices.Collect(maps.Keys(theirs.groups))
+	} else {
+		doubted, theirs.prunedAt = r.Map.ChangedSince(r.Self, theirs.prunedAt)
+	}
+	for _, group := range doubted {
+		if _, lacks := theirs.groups[group]; lacks && !r.stillApplies(member, group, theirs) {
+			delete(theirs.groups, group)
+		}
+	}
 	return len(theirs.groups)+len(theirs.promises) == 0
 }
 

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
@@ -138,4 +140,31 @@ func TestALostQuestionIsAskedAgainWhateverRoundTripWasMeasured(t *testing.T) {
 	if questions := env.sent[1:]; len(questions) != 2 || questions[1].GetAskHoldings() == nil {
 		t.Errorf("sent %v, want the question twice", questions)
 	}
+}
+
+// A node that was away for long waits in thousands of groups, and then lacks entries in most of them.
+func TestAReviewAfterARestartLooksAtNoGroupForWhichNothingHasHappened(t *testing.T) {
+	const groups = 4 * pageGroups
+	env, cluster, b := &steppedEnv{timers: map[time.Time][]func(){}}, protocol.NewMap(groups), protocol.Peer{Node: "b", Disk: 2}
+	theirs := newHoldings(env.now)
+	for group := range uint32(groups) {
+		cluster.Learn(&pb.Config{Group: group, Version: 1, Members: []*pb.Member{{Node: "a", Disk: 1}, memberOf(b)}})
+		theirs.groups[group] = heldGroup{entries: map[string]*pb.Held{"repo": {Position: 1}}}
+	}
+	r := New(Options{Env: env, Self: "a", Map: cluster, Log: slog.New(slog.DiscardHandler), Disk: fakeDisk{}, Cluster: plainCluster{}})
+	r.Replica = unpromised{}
+	r.Review()
+	env.step()
+	r.Receive(b, protocol.AnswerTo(env.sent[0], protocol.Yes))
+	env.step()
+	require.False(t, r.caughtUp(b, theirs))
+
+	reads := cluster.CountReads()
+	for end := env.now.Add(5 * reviewGap); env.now.Before(end); env.step() {
+		require.False(t, r.caughtUp(b, theirs))
+	}
+	require.Less(t, reads.Load(), uint64(10))
+	cluster.Learn(&pb.Config{Group: 7, Version: 2, Members: []*pb.Member{memberOf(b)}})
+	r.caughtUp(b, theirs)
+	require.Len(t, theirs.groups, groups-1, "the node has left one group")
 }

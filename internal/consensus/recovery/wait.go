@@ -85,6 +85,9 @@ func (r *Recovery) wakeGroups() {
 
 func (r *Recovery) reviewGroups() {
 	r.wakeGroups()
+	if r.isAskingEverybody() { // Each answer ends the waits that it can, and a review follows the last.
+		return
+	}
 	questions := map[protocol.Peer][]uint32{}
 	for _, group := range slices.Sorted(maps.Keys(r.waiting)) {
 		config := r.Map.Config(group)
@@ -102,6 +105,11 @@ func (r *Recovery) reviewGroups() {
 	for _, member := range inOrder(questions) {
 		r.recoverFrom(member, r.occupiedFirst(questions[member]))
 	}
+}
+
+func (r *Recovery) isAskingEverybody() bool {
+	members := r.membersInOrder()
+	return len(members) > 0 && !slices.ContainsFunc(members, func(member protocol.Peer) bool { return r.isAway(member) || !r.peer(member).busy })
 }
 
 func (r *Recovery) answered(member protocol.Peer, config *pb.Config) bool {
