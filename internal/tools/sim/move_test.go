@@ -13,6 +13,7 @@ import (
 // addLearner starts to replace C by D, which can copy nothing until release is called.
 func (s *scene) addLearner() (release func()) {
 	s.create(s.a)
+	s.r.large = true // No batch brings it.
 	release = s.jam(traffic{to: s.d, kind: kind[*pb.Message_Pulled]()})
 	s.control.beginMove(s.control.config(0), membersOf([]*machine{s.a, s.b, s.d}))
 	s.tell(s.machines...)
