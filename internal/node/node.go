@@ -325,7 +325,7 @@ func (n *node) serve(ctx context.Context, streamsPort net.Listener) error {
 		Disk: n.store, Peers: watchedPeers{copier.Peers(peers, n.store), n.copied}, NotePush: n.jobs.NotePush, RepairSlots: n.repairSlots,
 		Moved: func(c *pb.Config) { moved.add(c) }, Damaged: n.diskDamaged, Listening: n.roles.Store,
 		HeardOf: n.network.HeardOf, Recovery: recovering, AwaitedVoters: n.awaitedVoters, BackgroundGap: n.backgroundGap(),
-		Spare: n.jobs.Spare, Clock: n.clock.Bounds, IsRevoked: n.control.IsRevoked,
+		Clock: n.clock.Bounds, IsRevoked: n.control.IsRevoked,
 	})
 	server, stopStreams := n.serveStreams(streamsPort)
 	defer stopStreams()

@@ -14,12 +14,18 @@ const (
 type Pacer struct {
 	env     Env
 	gap     Gap
-	waiting []func()
+	waiting []paced
 	nextAt  time.Time
 	// heldBack is how long work has waited for the pacer since its last rest.
 	heldBack time.Duration
 	// active is set while the pacer is starting work, or waits for nextAt.
 	active bool
+}
+
+// paced is work that waits. Only work that takes a turn puts off the next.
+type paced struct {
+	start     func()
+	takesTurn bool
 }
 
 // Gap returns the present time between two starts. It is told how long the pace has held work back since its last rest,
@@ -30,18 +36,20 @@ type Gap func(heldBack time.Duration) time.Duration
 func NewPacer(env Env, gap Gap) *Pacer { return &Pacer{env: env, gap: gap} }
 
 // Do calls start when its turn comes, which may be at once.
-func (p *Pacer) Do(start func()) {
-	if p.waiting = append(p.waiting, start); !p.active {
-		p.startDue()
-	}
-}
+func (p *Pacer) Do(start func()) { p.add(paced{start, true}) }
 
-// DoAfter is Do for work that is as heavy as several starts. It first lets so many turns pass.
+// DoAfter is Do for work that is as heavy as some number of starts, which may be zero. It first lets so many turns pass.
 func (p *Pacer) DoAfter(turns int, start func()) {
 	for range turns {
 		p.Do(func() {})
 	}
-	p.Do(start)
+	p.add(paced{start, false})
+}
+
+func (p *Pacer) add(work paced) {
+	if p.waiting = append(p.waiting, work); !p.active {
+		p.startDue()
+	}
 }
 
 func (p *Pacer) startDue() {
@@ -57,10 +65,11 @@ func (p *Pacer) startDue() {
 		if wait < -pacerRest {
 			p.heldBack = 0
 		}
-		p.nextAt = now.Add(max(wait, -pacerBurst) + p.gap(p.heldBack))
-		start := p.waiting[0]
-		p.waiting[0], p.waiting = nil, p.waiting[1:]
-		start()
+		work := p.waiting[0]
+		if p.waiting[0], p.waiting = (paced{}), p.waiting[1:]; work.takesTurn {
+			p.nextAt = now.Add(max(wait, -pacerBurst) + p.gap(p.heldBack))
+		}
+		work.start()
 	}
 	p.active = false
 }

@@ -124,6 +124,7 @@ func (b *ballot) heard(from protocol.Peer, m *pb.Message) bool {
 		return false
 	}
 	b.timeChain()
+	b.timeOwnVote(from)
 	if from.Node == b.repo.coordinator.Self && len(b.cast) == 0 && b.ownVoteCameFirst(vote.Vote) {
 		return true
 	}

@@ -16,8 +16,6 @@ import (
 const (
 	// claimAheadAfter lets the claims that pushes wait for go first, and a short silence pass.
 	claimAheadAfter = 250 * time.Millisecond
-	// claimsPerMove groups are claimed ahead for each move that may start.
-	claimsPerMove = 2
 	// maxIdleClaims bounds the claims in progress that no move waits for. A push's messages queue behind theirs.
 	maxIdleClaims = 8
 	// Those are spread as if all of a node's groups had to be claimed in claimAllIn. When a zone fails, every node has many.
@@ -36,6 +34,8 @@ type claimQueue struct {
 	running      int
 	// held has, for a moving group, the epoch to which its members were last loyal.
 	held map[uint32]*pb.Epoch
+	// changed has the groups whose new configurations are about to be added to idle.
+	changed []uint32
 	// due is set while the idle groups are about to be listed again.
 	due bool
 	// doubted has the members for which takeOverLater is waiting.
@@ -59,6 +59,30 @@ func (c *Coordinator) claimAheadLater() {
 		c.claims.due = false
 		c.claimIdle()
 	})
+}
+
+// claimChangedLater is claimAheadLater for some groups. A refill changes a few of thousands many times a second.
+func (c *Coordinator) claimChangedLater(groups []uint32) {
+	q := &c.claims
+	due := len(q.changed) > 0
+	for _, group := range groups {
+		if _, nodes := c.Map.ConfigAndNodes(group); !c.moves.groups[group] && slices.Contains(nodes, c.Self) {
+			q.changed = append(q.changed, group)
+		}
+	}
+	if due || len(q.changed) == 0 {
+		return
+	}
+	c.Env.After(claimAheadAfter, func() {
+		slices.Sort(q.changed)
+		q.idle, q.changed = append(q.idle, slices.DeleteFunc(slices.Compact(q.changed), c.needsNoClaim)...), nil
+		c.claimQueued()
+	})
+}
+
+// needsNoClaim reports whether a group has this node's term, or is empty. After a reopening, the others may hold repositories that owe a reset.
+func (c *Coordinator) needsNoClaim(group uint32) bool {
+	return c.hasTerm(group) || !c.Holds(group) && protocol.ReopeningID(c.Map.Config(group)) == 0
 }
 
 // takeOverLater claims a member's groups if it stays silent. Gateways then learn of the new coordinator
@@ -103,11 +127,8 @@ func (c *Coordinator) claimIdle() {
 		return silent[node]
 	}
 	for _, group := range c.Map.GroupsOf(c.Self) {
-		if c.hasTerm(group) {
-			continue
-		}
-		switch config, nodes := c.Map.ConfigAndNodes(group); {
-		case !c.Holds(group) && protocol.ReopeningID(config) == 0: // Otherwise the others may hold repositories that owe a reset.
+		switch _, nodes := c.Map.ConfigAndNodes(group); {
+		case c.needsNoClaim(group):
 		case hurries && slices.ContainsFunc(nodes, isSilent):
 			hurried = append(hurried, group)
 		default:
@@ -121,7 +142,7 @@ func (c *Coordinator) claimIdle() {
 func (c *Coordinator) claimQueued() {
 	q := &c.claims
 	// A new disk has thousands of groups move at once. To claim one long before its turn would only put all those claims into the first second.
-	for ; len(q.moving) > 0 && q.running+len(c.moves.queued) < claimsPerMove*c.freshMoves(); q.moving = q.moving[1:] {
+	for ; len(q.moving) > 0 && q.running+len(c.moves.queued) < maxMovingGroups; q.moving = q.moving[1:] {
 		c.claimAhead(c.Map.Config(q.moving[0]))
 	}
 	for len(q.idle) > 0 && q.running < maxIdleClaims && !q.pacing {

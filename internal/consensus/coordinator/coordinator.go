@@ -40,8 +40,6 @@ type Options struct {
 	Moved func(*pb.Config)
 	// BackgroundGap returns the time between the repositories that moves begin with. It must not block.
 	BackgroundGap protocol.Gap
-	// Spare returns the part of the machine that background work may use now, from 0 to 1.
-	Spare func() float64
 	// Clock, unless nil, bounds the time by several machines' clocks. It must not block.
 	Clock func() (earliest, latest time.Time)
 	// Holds reports whether the node's replica has any repository of a group. It must not block.

@@ -18,12 +18,11 @@ import (
 //   - In the second the configuration is joint, which makes the change safe. Little is left to copy.
 
 const (
-	// maxMovingGroups is small, as the moves of empty groups follow each other at once, and a push's messages queue behind theirs.
+	// maxMovingGroups are enough to share their writes to sockets and disks, and few enough that a push's messages
+	// wait only a millisecond or two behind theirs. They wait in the same queues, so moves slow down when pushes do.
 	maxMovingGroups = 16
-	// While pushes have to wait, fewer are in their first moments, which is when a move of small repositories does all of its work.
-	// Its messages wait in the same queues, so moves then slow down by just as much as pushes do.
-	minFreshMoves = 2
-	freshFor      = time.Second
+	// The running moves times the members' backlog is at most movesBacklog.
+	movesBacklog = 32 * time.Millisecond
 	// maxSecuring bounds the repositories of one group that are being copied.
 	maxSecuring = 8
 	// reviewGap spaces the attempts at moves that have not ended. A review looks at each, so it is longer by as much for each reviewedPerGap.
@@ -44,9 +43,10 @@ type moves struct {
 	// reviewing is set while a review of them is due.
 	reviewing bool
 	queued    []*term
-	// fresh counts the running moves that began less than freshFor ago.
-	running, fresh int
-	pacer          *protocol.Pacer
+	running   int
+	pacer     *protocol.Pacer
+	// unpaced counts the quiet repositories that have been secured since the last that waited for a turn of the pacer.
+	unpaced int
 }
 
 type moveState int
@@ -66,8 +66,6 @@ type move struct {
 	doneAt       time.Time
 	// singly is set once a SecureAll has failed. Each member may be unable to hold another of its repositories, while every one has a majority.
 	singly bool
-	// ripen ends the attempt's time among the fresh ones, if that has not ended yet.
-	ripen func()
 }
 
 // MapChanged tells the coordinator which groups have a new configuration.
@@ -85,7 +83,7 @@ func (c *Coordinator) MapChanged(groups []uint32) {
 	}
 	c.claimQueued()
 	c.reviewMovesLater()
-	c.claimAheadLater()
+	c.claimChangedLater(groups)
 }
 
 // reviewMovesLater sees to it that each moving group has a coordinator, even an
@@ -100,6 +98,7 @@ func (c *Coordinator) reviewMovesLater() {
 		if len(c.claims.moving) == 0 {
 			c.claims.moving = slices.Sorted(maps.Keys(c.moves.groups))
 		}
+		c.startMoves() // A backlog may have ended.
 		c.claimQueued()
 		c.reviewMovesLater()
 	})
@@ -132,44 +131,34 @@ func (t *term) queueMove() {
 }
 
 func (c *Coordinator) startMoves() {
-	for m := &c.moves; len(m.queued) > 0 && m.running < maxMovingGroups && m.fresh < c.freshMoves(); {
+	for m := &c.moves; len(m.queued) > 0 && m.running < m.queued[0].movesAllowed(); {
 		t := m.queued[0]
 		m.queued = m.queued[1:]
 		if !t.ended {
 			m.running++
-			t.move.state, t.move.ripen = moveRunning, c.countAsFresh()
+			t.move.state = moveRunning
 			t.listRepos()
 		}
 	}
 }
 
-// freshMoves returns how many moves may be fresh now.
-func (c *Coordinator) freshMoves() int { return max(minFreshMoves, int(c.Spare()*maxMovingGroups)) }
+// movesAllowed returns how many moves may run, this term's among them. They are the fewer the longer work waits on its
+// members. A move's messages and writes pass a push's run in a node's queue, so nothing else would slow them.
+// So moves take only the time that pushes leave, and one always goes on.
+func (t *term) movesAllowed() int {
+	backlog := max(t.env.Backlog(t.coordinator.Self), t.othersBacklog())
+	return int(min(max(movesBacklog/max(backlog, 1), 1), maxMovingGroups))
+}
 
-// countAsFresh counts a move until ripen is called, or freshFor has passed. Either lets the next one start.
-func (c *Coordinator) countAsFresh() (ripen func()) {
-	c.moves.fresh++
-	counted := true
-	ripen = func() {
-		if counted {
-			counted = false
-			c.moves.fresh--
-		}
+// leaveMove gives the term's place among the running moves to the next.
+func (t *term) leaveMove() {
+	if c := t.coordinator; t.move.state == moveRunning {
+		t.move.state = moveIdle
+		c.moves.running--
 		c.startMoves()
 		if len(c.claims.moving) > 0 {
 			c.Env.After(0, c.claimQueued)
 		}
-	}
-	c.Env.After(freshFor, ripen)
-	return ripen
-}
-
-// leaveMove gives up the term's place among the running moves.
-func (t *term) leaveMove() {
-	if t.move.state == moveRunning {
-		t.move.state = moveIdle
-		t.coordinator.moves.running--
-		t.move.ripen()
 	}
 }
 

@@ -42,7 +42,38 @@ func (p *pace) observe(round time.Duration) {
 }
 
 // forOwn is how long the own replica gets alone. Asking the others first would have cost one more round.
-func (p *pace) forOwn() time.Duration { return min(max(minWait, p.round), firstResend/2) }
+// A queue is not held against it if a majority without it would wait as long. To ask the others then would
+// make each push dearer just when the nodes are short of time, and so would make their queues last.
+func (t *term) forOwn() time.Duration {
+	c := t.coordinator
+	queue := t.env.Backlog(c.Self)
+	if queue > minWait && protocol.Reachable(t.config, t.env, protocol.Peer{Node: c.Self, Disk: c.Disk}) {
+		queue = min(queue, t.othersBacklog())
+	}
+	return min(max(minWait, c.pace.round), firstResend/2) + min(2*queue, minBallot) // The queue may still be growing.
+}
+
+// othersBacklog returns the longest backlog of the other members that are up.
+func (t *term) othersBacklog() (longest time.Duration) {
+	for _, m := range t.config.Members {
+		if m.Node != t.coordinator.Self && protocol.IsUp(t.config, t.env, m) {
+			longest = max(longest, t.env.Backlog(m.Node))
+		}
+	}
+	return longest
+}
+
+// hedgeOwn has instead called if the own replica, which alone was asked at askedAt, abstains or is late.
+func (p *poll) hedgeOwn(askedAt time.Time, instead func()) {
+	t := p.term
+	p.hedgeAfter(t.forOwn(), func() {
+		if waited := t.env.Now().Sub(askedAt); waited >= firstResend && waited < t.forOwn() { // It was only time to ask again.
+			p.hedgeOwn(askedAt, instead)
+		} else {
+			instead()
+		}
+	})
+}
 
 // forThird is how long the third replica gets after the second has recorded an entry.
 func (p *pace) forThird() time.Duration { return min(max(minWait, p.round/4), firstResend/2) }
@@ -111,7 +142,7 @@ func (r *repo) presumeOrSettle() {
 		return true
 	}
 	r.term.openTo(own, r.coordinator.Self)
-	own.hedgeAfter(r.coordinator.pace.forOwn(), func() {
+	own.hedgeOwn(r.env.Now(), func() {
 		r.coordinator.pace.late[r.coordinator.Self] = true
 		own.close()
 		r.settle()
@@ -122,7 +153,7 @@ func (r *repo) presumeOrSettle() {
 func (b *ballot) askOwnFirst() {
 	c := b.repo.coordinator
 	b.repo.term.openTo(&b.poll, c.Self)
-	b.poll.hedgeAfter(c.pace.forOwn(), func() {
+	b.poll.hedgeOwn(b.openedAt, func() {
 		c.pace.late[c.Self] = true
 		b.askOthers()
 	})
@@ -142,6 +173,13 @@ func (b *ballot) askOthers() {
 		if node != r.coordinator.Self {
 			b.poll.ask(node)
 		}
+	}
+}
+
+// timeOwnVote has the own replica asked alone again once it has voted in time, even if another was quicker.
+func (b *ballot) timeOwnVote(from protocol.Peer) {
+	if c := b.repo.coordinator; from.Node == c.Self && c.pace.late[c.Self] && c.Env.Now().Sub(b.openedAt) <= b.repo.term.forOwn() {
+		delete(c.pace.late, c.Self)
 	}
 }
 

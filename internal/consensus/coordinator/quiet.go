@@ -15,8 +15,9 @@ import (
 const (
 	// maxSecuredAtOnce bounds one SecureAll, which a member answers only when it has them all.
 	maxSecuredAtOnce = 1024
-	// quietPerTurn repositories cost the members about as much as one that is secured by itself.
-	quietPerTurn = 8
+	// quietPerTurn repositories are about one batch of a new member's copying, and cost about as much as one that is secured by itself.
+	// They may be of several groups. A small cluster has thousands with one or two each, and those then share their batches.
+	quietPerTurn = 24
 )
 
 // divide returns the furthest entries of the quiet repositories, and the names of the others.
@@ -42,7 +43,10 @@ func (c *copying) secureQuiet() {
 	}
 	page := c.quiet[:min(len(c.quiet), maxSecuredAtOnce)]
 	c.paging, c.active = true, c.active+1
-	c.term.coordinator.moves.pacer.DoAfter(len(page)/quietPerTurn, func() {
+	moves := &c.term.coordinator.moves
+	turns := (moves.unpaced + len(page)) / quietPerTurn
+	moves.unpaced = (moves.unpaced + len(page)) % quietPerTurn
+	moves.pacer.DoAfter(turns, func() {
 		if c.term.ended {
 			return
 		}

@@ -137,12 +137,27 @@ func (t *term) preVote(highest *pb.Epoch) {
 	asker := t.askers[0]
 	passedOn := highest.GetNode() == t.coordinator.Self || asker.From == pb.Role_COORDINATOR && asker.Id == 0
 	p := t.termPoll(&pb.Message_PreVote{PreVote: &pb.PreVote{}})
+	alone := t.mayBeFirst(highest)
+	askOthers := func() {
+		if alone {
+			alone, p.hedge = false, nil
+			for _, node := range without(slices.Clone(t.nodes), t.coordinator.Self) {
+				p.ask(node)
+			}
+		}
+	}
 	p.heard = func(from protocol.Peer, m *pb.Message) bool {
 		loyal = slices.DeleteFunc(loyal, func(earlier protocol.Peer) bool { return earlier == from })
 		// Loyalty to any epoch but the highest is void, or two failed claims could block each other for ever.
 		if protocol.CompareEpochs(m.Epoch, highest) > 0 {
 			highest, willing, loyal = m.Epoch, append(willing, loyal...), nil
 		}
+		if alone && m.GetDone() != nil && highest.GetVersion() < t.config.Version {
+			p.close()
+			t.claim(highest)
+			return true
+		}
+		askOthers()
 		switch refused := m.GetRefusal().GetWhy() == pb.Why_LOYAL; {
 		case refused && protocol.CompareEpochs(m.Epoch, highest) == 0:
 			loyal = append(loyal, from)
@@ -180,7 +195,19 @@ func (t *term) preVote(highest *pb.Epoch) {
 		t.end(pb.Why_LOYAL)
 	}
 	p.deadline = t.env.Now().Add(preVoteTimeout)
-	t.open(p)
+	if alone {
+		t.openTo(p, t.coordinator.Self)
+		p.hedgeAfter(minWait, askOthers)
+	} else {
+		t.open(p)
+	}
+}
+
+// mayBeFirst reports whether the group has changed its configuration, and may have had no coordinator since. Nobody is loyal then.
+// So if the own replica has seen no claim either, the first candidate need not ask the others. Each stage of a move saves a round
+// trip by that. A node that has only missed the claim can depose a good coordinator, but just once for each configuration.
+func (t *term) mayBeFirst(highest *pb.Epoch) bool {
+	return t.config.Version > max(highest.GetVersion(), 1) && t.coordinator.isFirstCandidate(t.config)
 }
 
 func (t *term) claim(highest *pb.Epoch) {

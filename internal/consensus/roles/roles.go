@@ -54,8 +54,7 @@ type Options struct {
 	NotePush      func()
 	RepairSlots   func() int
 	BackgroundGap protocol.Gap
-	// Spare and Clock are those of coordinator.Options.
-	Spare func() float64
+	// Clock is that of coordinator.Options.
 	Clock func() (earliest, latest time.Time)
 	// Listening, if set, is given the set before that asks its first questions. Their answers may come before Start returns.
 	Listening func(*Set)
@@ -84,7 +83,7 @@ func Start(o Options) *Set {
 	s.Recovery = recovery.New(o.Recovery)
 	s.Coordinator = coordinator.New(coordinator.Options{
 		Env: o.CoordinatorLoop, Self: o.Self, Disk: o.Disk.Watermark().Disk, Map: o.Map, Log: o.Log, Moved: o.Moved,
-		Excluded: s.Recovery.Excluded, HeardOf: o.HeardOf, BackgroundGap: o.BackgroundGap, Spare: o.Spare, Clock: o.Clock,
+		Excluded: s.Recovery.Excluded, HeardOf: o.HeardOf, BackgroundGap: o.BackgroundGap, Clock: o.Clock,
 		Holds: func(group uint32) bool { return o.Disk.GroupDigest(group) != 0 },
 	})
 	o.ReplicaLoop.Do(func() {

@@ -144,7 +144,6 @@ func (p *process) serve(newDisk bool) {
 		CoordinatorLoop: &loop{process: p}, ReplicaLoop: &loop{process: p}, ClientLoop: p.clientLoop,
 		Disk: p.disk, Peers: peers{p}, NotePush: func() {}, RepairSlots: func() int { return 2 },
 		BackgroundGap: func(time.Duration) time.Duration { return 10 * time.Millisecond },
-		Spare:         func() float64 { return 0 },
 		IsRevoked:     p.isRevoked,
 		Moved: func(c *pb.Config) {
 			p.after(p.between(time.Millisecond, 50*time.Millisecond), func() { p.control.moved(p, c) })
