@@ -19,6 +19,6 @@ The author of the rule for hidden files named it.
 **Cost.** In a repository with `hidden_from_fetch`, each such write with a pack takes one more read. If the repository also has files, it is held and checked twice. One that adds pointers waits for the walk of the hidden commits, as an upload does. None of this was timed.
 The refusal tells a writer who has the id that the repository has the file. It starts at level 14.
 
-**What it leaves.** A landing merges lines on the replicas, after this check. By reading, two blobs that are no pointers could be made to merge into one. That was not reproduced, and `landing_strict` rules it out.
+**A second way.** A landing merges lines on the replicas, after this check, and a test merged two texts into such a pointer. So in a repository with `hidden_from_fetch`, lines that merge into any pointer are a conflict. Two changes to a real pointer conflict anyway.
 
-**Tests.** `TestAWriterWhoKnowsOnlyAHiddenFilesIDCannotDownloadIt`, `TestAHiddenFileIsPublishedByAnAdminOrByOneWhoHasIt` and `TestAWriterBringsAHiddenFileFromARepositoryThatHasIt` in `test/lfs`.
+**Tests.** `TestAWriterWhoKnowsOnlyAHiddenFilesIDCannotDownloadIt`, `TestALandingMergesNoPointerToAHiddenFile`, `TestAHiddenFileIsPublishedByAnAdminOrByOneWhoHasIt` and `TestAWriterBringsAHiddenFileFromARepositoryThatHasIt` in `test/lfs`.

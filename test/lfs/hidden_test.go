@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -105,6 +106,26 @@ func TestAWriterWhoKnowsOnlyAHiddenFilesIDCannotDownloadIt(t *testing.T) {
 	bring := fmt.Sprintf(`{"from": "acme/other", "updates": [{"ref": "refs/heads/brought", "old": "", "new": %q}]}`, work.ID("main"))
 	c.REST(writer, 0).Call("POST repos/acme/app/-/refs", bring).Is(http.StatusForbidden, "upload the file")
 	require.False(t, lfs.Has("embargoed"))
+}
+
+// Neither side is a pointer to the hidden file. One has its id, and the other takes out the line that spoils the pointer.
+func TestALandingMergesNoPointerToAHiddenFile(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t)
+	work, writer := withHiddenFile(c), token(c, "eve", "write", "acme/*")
+	c.Quorate("repo", "settings", "acme/app", "--landing")
+	remote := c.RemoteAs(writer, 0, "acme/app")
+	text := func(line, contents string) string {
+		return strings.Replace(harness.LFSPointer(contents), "\noid", "\n"+line+"\n\n\noid", 1)
+	}
+	base := work.Commit("base", "mine.bin", text("spoiler\n", "any other"))
+	work.Commit("one half", "mine.bin", text("spoiler\n", "embargoed"))
+	work.Git("push", remote, "main")
+	work.Git("reset", "--hard", base.String())
+	work.Commit("the other half", "mine.bin", text("", "any other"))
+	_, err := work.Try(nil, "push", remote, "main:refs/land/main")
+	require.False(t, c.LFS(writer, 0, "acme/app").Has("embargoed"))
+	require.ErrorContains(t, err, "a pointer of Git LFS")
 }
 
 func TestAHiddenFileIsPublishedByAnAdminOrByOneWhoHasIt(t *testing.T) {

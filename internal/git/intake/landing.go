@@ -42,6 +42,7 @@ func (c *Checked) landing(tip []byte, settings *pb.Settings) (_ *land.Landing, h
 		Objects: c.lander(), HeadPaths: c.headPaths, Graph: c.repo.Graph, Branch: graph.Branch(c.repo.Name, update.Ref),
 		Pusher: c.push.Pusher, TimeMs: c.push.TimeMs, MaxTreeDepth: int(c.limits.treeDepth), Settings: settings,
 		MayDefer: c.repo.MayDefer, Only: c.commits().Only, Scratch: c.all.Scratch,
+		HidesFiles: len(settings.GetHiddenFromFetch()) > 0 && c.push.Rules.GetVersion() >= protocol.Level14,
 	}
 	if id := c.push.SigningKey; len(id) > 0 {
 		landing.Signer = func() (*signing.Signer, error) { return c.repo.Signing.Signer(id) }

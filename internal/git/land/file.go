@@ -63,6 +63,11 @@ func (m *merger) lines(name []byte, was, now, present git.Entry) (id git.ID, obs
 	if why != nil {
 		return git.ID{}, why.Error(), nil //nolint:nilerr // It is a fault of the texts, and not of the replica.
 	}
+	if m.makesNoPointer && len(merged) <= git.MaxLFSPointerBytes {
+		if _, is := git.ParseLFSPointer(merged); is {
+			return git.ID{}, "a pointer of Git LFS", nil
+		}
+	}
 	id, err = m.made.Add(Made{Object: git.Object{Kind: git.Blob, Data: merged}, Base: present.ID(), Delta: pack.Diff(texts[1], merged, len(merged)/2)})
 	return id, "", err
 }

@@ -72,7 +72,10 @@ type Landing struct {
 	Only    func(tip, other git.ID) ([]git.ID, error)
 	Scratch pack.Scratch
 	// MayDefer makes a landing fail with git.ErrUnindexed, rather than read a long history that an index lacks.
-	MayDefer     bool
+	MayDefer bool
+	// HidesFiles makes it a conflict if a file's lines merge into a pointer of Git LFS. The gateway has checked only the pushed
+	// pointers, and two texts that are none could merge into one that publishes a hidden file.
+	HidesFiles   bool
 	Pusher       string
 	TimeMs       int64
 	MaxTreeDepth int
@@ -141,7 +144,7 @@ func (l *Landing) newMerger() *merger {
 	if l.Settings.GetLandingStrict() {
 		return &merger{reader: l.newReader(), made: l.Objects, rule: byContent}
 	}
-	return &merger{reader: l.newReader(), made: l.Objects, rule: byLine}
+	return &merger{reader: l.newReader(), made: l.Objects, rule: byLine, makesNoPointer: l.HidesFiles}
 }
 
 // Land puts on tip the commits that head reaches and tip does not. Both must be stored commits.

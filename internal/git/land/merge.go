@@ -20,6 +20,8 @@ type merger struct {
 	// made takes the objects that it makes.
 	made Objects
 	rule rule
+	// makesNoPointer is Landing.HidesFiles.
+	makesNoPointer bool
 	// folders holds the trees being merged, from the root down.
 	folders   []versions
 	conflicts []string
