@@ -274,6 +274,7 @@ func (s *scene) voteAfterLeaving() {
 	s.create(s.a)
 	s.move(s.a, s.b, s.d)
 	s.tell(s.machines...)
+	s.until(func() bool { return len(s.control.waiting) > 0 }) // D has its copy, so its run starts at once.
 	toD := s.jam(traffic{to: s.d, kind: runs})
 	s.push(s.g1, creation())
 	s.slowly(s.d, toD)
