@@ -2,6 +2,7 @@ package loop
 
 import (
 	"crypto/sha256"
+	"errors"
 	"io"
 	"net"
 	"runtime"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 // setProcessors is runtime.GOMAXPROCS, of which it tells the loop at once.
@@ -67,10 +69,26 @@ func TestNoEventIsLostWhileLongWorkWakesThePoller(t *testing.T) {
 	}
 }
 
+func TestABusyProcessWithOneProcessorDoesNotRelyOnGoToPoll(t *testing.T) {
+	p := newPoller()
+	defer func() { _ = errors.Join(p.nested.Close(), unix.Close(p.epoll), unix.Close(p.bell), unix.Close(p.alarm)) }()
+	at := now()
+	p.windowBegan, p.wakes = at-window, busyWakes
+	p.countWake(at, 1)
+	require.Empty(t, p.wait(at, never, 1), "only a timer can end this sleep")
+
+	p.countWake(at+window, 1)
+	require.False(t, p.naps, "a quiet process sleeps until there is an event")
+}
+
 func BenchmarkEchoBesideLongWork(b *testing.B) {
 	for name, step := range map[string]func(){"plain": func() {}, "gosched": runtime.Gosched, "giving way": GiveWay} {
 		b.Run(name, func(b *testing.B) {
 			once := echoes(b)
+			defer setProcessors(setProcessors(1))
+			for began := now(); now()-began < 3*window; { // The process turns busy.
+				once()
+			}
 			onOneProcessor(b, step)
 			for b.Loop() {
 				once()

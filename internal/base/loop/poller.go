@@ -18,6 +18,9 @@ import (
 //     Go takes it for a goroutine that runs, and interrupts it a hundred times a second.
 //   - A quiet one has Go's poller wait for the set. An event then wakes a second thread, which finds nothing to do.
 //     But between events the whole process sleeps.
+//
+// A busy process with one processor must sleep in the second way. Go then looks at the set only every 10 ms while any goroutine can run,
+// as its sweeper can for half a second after each collection. It looks at its timers between any two goroutines, so such a sleep has one.
 
 const (
 	// The process is busy from busyWakes in one window, until it has fewer than quietWakes.
@@ -49,6 +52,8 @@ type poller struct {
 
 	windowBegan time.Duration
 	wakes       int
+	// naps says that the process is busy, and has one processor.
+	naps bool
 
 	mu sync.Mutex
 	// watchers is by file descriptor.
@@ -145,9 +150,12 @@ func (p *poller) wait(at, wakeAt time.Duration, processors int) []unix.EpollEven
 			p.alarmAt = wakeAt
 			setTimerFD(p.alarm, at, wakeAt)
 		}
+		if p.naps {
+			_ = p.nested.SetReadDeadline(time.Now().Add(giveWayGap)) // The file is open.
+		}
 		p.sleepsIn.Store(p.nested)
 		err := p.raw.Read(p.tryPoll)
-		if p.sleepsIn.Store(nil); err != nil { // The file is open, so this is the deadline of wakeIfDue.
+		if p.sleepsIn.Store(nil); err != nil { // The file is open, so this is a deadline: that one, or that of wakeIfDue.
 			_ = p.nested.SetReadDeadline(time.Time{})
 			p.poll(0)
 		}
@@ -181,6 +189,7 @@ func (p *poller) countWake(at time.Duration, processors int) {
 	}
 	wakes := p.wakes * int(window) / int(elapsed)
 	p.windowBegan, p.wakes = at, 0
+	p.naps = processors == 1 && (wakes >= busyWakes || p.naps && wakes >= quietWakes)
 	// A busy poller keeps its processor as it sleeps, so there must be another.
 	switch {
 	case p.isBusy() && (wakes < quietWakes || processors == 1):
