@@ -46,3 +46,15 @@ func TestAnIdleNodeIsNotSlowBesideBusyOnes(t *testing.T) {
 	w.pass(10 * time.Second)
 	require.Equal(t, withA(protocol.Steady), w.all())
 }
+
+// All links take 8 ms. B has just started and has measured none, and C's being busy explains all of its own.
+func TestANodeIsNotSlowBesidePeersThatReportNoDelay(t *testing.T) {
+	w := newWatcher(8*ms, 8*ms, 8*ms)
+	w.reports["a"] = Report{PeerRoundTrip: 8 * ms}
+	w.pass(10 * time.Second)
+	require.Equal(t, withA(protocol.Steady), w.all())
+
+	w.reports["a"] = Report{PeerRoundTrip: 40 * ms}
+	w.pass(10 * time.Second)
+	require.Equal(t, withA(protocol.SlowNetwork), w.all(), "it is near this process, and far from its peers")
+}

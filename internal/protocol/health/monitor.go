@@ -295,14 +295,16 @@ func causeOf(kind measure) protocol.Health {
 }
 
 // limit holds a network to the others' whole round trips. Their being busy may explain more than it caused, and an idle node would then seem slow.
+// So it does a node's report of its peers: those that are busy, or have just started, report less than any link takes.
 func (m *Monitor) limit(kind measure) time.Duration {
 	switch kind {
 	case syncDelay:
-		return 2*m.medians[kind] + m.settings.DiskMargin
-	case network:
-		kind = roundTrip
+		return 2*m.medians[syncDelay] + m.settings.DiskMargin
+	case peerRoundTrip:
+		return 2*max(m.medians[peerRoundTrip], m.medians[roundTrip]) + m.settings.NetworkMargin
+	default:
+		return 2*m.medians[roundTrip] + m.settings.NetworkMargin
 	}
-	return 2*m.medians[kind] + m.settings.NetworkMargin
 }
 
 // stalled allows for the backlog, as a node times its writes on the threads that it is short of.
