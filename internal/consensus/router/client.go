@@ -26,6 +26,8 @@ const (
 type Client struct {
 	// InZone, unless nil, reports whether a node is in this process's zone. It must not block.
 	InZone func(node string) bool
+	// MayBeRevoked, unless nil, reports whether this process can no longer vouch for a credential. It must not block.
+	MayBeRevoked func(*pb.Credential) bool
 
 	doubling doubling
 	env      protocol.Env

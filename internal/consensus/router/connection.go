@@ -73,8 +73,9 @@ type Options struct {
 	Level func() uint32
 	// Doubled, unless nil, is told the count of a node that has doubled its groups more often. It must not block.
 	Doubled func(doublings uint32)
-	// InZone, unless nil, is that of Client.
-	InZone func(node string) bool
+	// InZone and MayBeRevoked, unless nil, are those of Client.
+	InZone       func(node string) bool
+	MayBeRevoked func(*pb.Credential) bool
 	// State, unless empty, is the folder in which the process remembers how far each disk has come (rule 16).
 	State  string
 	Health health.Settings
@@ -111,7 +112,7 @@ func Connect(o Options) *Connection {
 	})
 	b.loop = eventloop.New(c.network)
 	b.client = New(b.loop, o.Map)
-	b.client.InZone = o.InZone
+	b.client.InZone, b.client.MayBeRevoked = o.InZone, o.MayBeRevoked
 	if o.State != "" {
 		var err error
 		if c.witness, err = watermarks.Start(c.network, o.State, watermarks.GatewayGap, o.Log, witness.Options{}); err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"quorate/internal/base/admission"
@@ -30,8 +31,10 @@ const (
 	maxOverrun = 10 * time.Minute
 	// overrunGrace is how long a push whose run has outlasted its deadline may take to find the next coordinator.
 	overrunGrace = 2 * time.Second
-	retryGap     = 2 * time.Millisecond
-	maxRetryGap  = 100 * time.Millisecond
+	// checkedFor spares a push that is submitted at once a second check of its credentials. Its gateway has only just made one.
+	checkedFor  = 20 * time.Millisecond
+	retryGap    = 2 * time.Millisecond
+	maxRetryGap = 100 * time.Millisecond
 )
 
 // pendingPush is one push from its first submission to its answer.
@@ -173,10 +176,19 @@ func (p *pendingPush) attempt() {
 			p.refuse(p.client.timedOut(p.group.id, errNoMajority))
 		case r == nil:
 			p.later(p.attempt)
+		case p.mayBeRevoked():
+			p.refuse(ErrRevoked)
 		default:
 			p.submit(r, left)
 		}
 	})
+}
+
+// mayBeRevoked is for a push that has waited for its group, or is to be submitted again (rule 27). A revocation does without
+// a group whose majority is down, so the replicas that return may not know of one that has returned meanwhile.
+func (p *pendingPush) mayBeRevoked() bool {
+	hasWaited := p.last != nil || p.client.env.Now().Sub(p.began) >= checkedFor
+	return hasWaited && p.client.MayBeRevoked != nil && slices.ContainsFunc(p.push.Credentials, p.client.MayBeRevoked)
 }
 
 func (p *pendingPush) submit(r *route, timeout time.Duration) {

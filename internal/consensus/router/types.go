@@ -179,7 +179,7 @@ var (
 	ErrReopened = noQuorum("the repository's group was reopened during the request; try again")
 	// ErrUnsupported says that every replica that is up runs a version that is too old for the read.
 	ErrUnsupported = errors.New("unsupported: the repository's nodes must be upgraded first")
-	// ErrRevoked refuses a push, as a replica knows of a change to one of its credentials that its gateway had not seen.
+	// ErrRevoked refuses a push, as one of its credentials has been changed since its gateway checked them, or may have been.
 	ErrRevoked = errors.New("the token or key has just been revoked or changed")
 	// ErrTrimmed says that no replica has the entries asked for any more.
 	ErrTrimmed = errors.New("history does not reach that position")

@@ -40,6 +40,11 @@ func (c *Client) IsRevoked(credential *pb.Credential) bool {
 	return changes > credential.SshKeyChanges || slices.ContainsFunc(credential.Names, revoked) || slices.ContainsFunc(credential.SigningKeys, retired)
 }
 
+// MayBeRevoked is IsRevoked for a gateway. One whose copy is no longer confirmed, as after a pause, must check the rights again first.
+func (c *Client) MayBeRevoked(credential *pb.Credential) bool {
+	return !c.confirmed.within(tablesLease) || c.IsRevoked(credential)
+}
+
 // tellGroups returns once a majority of each group has this gateway's rows. It does without a group whose majority is down, or
 // silent for tablesLease. That one votes on nothing now, and an operator must be able to revoke a token during its outage.
 func (r *Relay) tellGroups(ctx context.Context) {

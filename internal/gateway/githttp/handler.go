@@ -159,6 +159,7 @@ func Begin(log *request.Log, w http.ResponseWriter, r *http.Request, operation r
 	record.Watch()
 	record.Forwarded(r.Header["X-Forwarded-For"])
 	record.AdmittedBy(r.Header[request.AdmittedHeader])
+	record.PassedOnAt = request.SentAt(r.Header)
 	w.Header()[RequestIDHeader] = record.IDHeader()
 	return ctx, record
 }

@@ -77,7 +77,7 @@ func (h *Handler) answerLFS(s *gateway.Session, c *httpConn, holder, call string
 	if err := memory.Take(gateway.SessionBytes); err != nil {
 		return err
 	}
-	record.Sender = &sender.Sender{Conn: s.Ctx, Recheck: func() (*pb.Credential, error) {
+	record.Sender = &sender.Sender{Conn: s.Ctx, Sent: record.PassedOnAt, Recheck: func() (*pb.Credential, error) {
 		token, _, err := h.Access.AsOf(c.began).AdmitLFS(c.r, c.name, auth.Read) // Each call checks its own scope.
 		if err != nil {
 			return nil, err

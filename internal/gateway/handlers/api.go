@@ -188,7 +188,8 @@ func (s *Server) serve(c *call) (err error) {
 	request.From(c.Context()).Admin = c.administers(chosen)
 	c.admitted = rightsCheck{s.Access, chosen.scope, time.Now()}
 	if c.Method != http.MethodGet {
-		request.From(c.Context()).Sender = &sender.Sender{Conn: c.Context(), Recheck: c.recheck}
+		record := request.From(c.Context())
+		record.Sender = &sender.Sender{Conn: c.Context(), Recheck: c.recheck, Sent: record.PassedOnAt}
 	}
 	held := s.memoryFor(c, chosen)
 	defer held.Release()

@@ -48,6 +48,7 @@ func (svc *Service) Receive(s *gateway.Session) error {
 		push: &pb.Push{Pusher: s.Subject, Issuers: s.Issuers, Updates: p.Updates},
 	}
 	w.own.Conn, w.own.Recheck, w.own.ChoseOldValues, w.sender = s.Ctx, w.recheck, true, &w.own
+	w.own.Sent = request.From(s.Ctx).PassedOnAt
 	if w.follow(); s.Transfer {
 		w.push.Op, w.push.Generation = pb.Op_OP_UPDATE, s.Generation
 	}

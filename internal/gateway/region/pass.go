@@ -2,12 +2,14 @@ package region
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"quorate/internal/api/types"
 	"quorate/internal/consensus/router"
@@ -89,6 +91,9 @@ func (r *Region) pass(s *standing, call Call) (*http.Response, error) {
 		request.Body, request.ContentLength = io.NopCloser(call.Stream), call.ContentLength
 	}
 	primary := link.Primary{Peers: &r.peers, Own: &s.Record, Key: call.Repo, Repeats: call.Reads, Long: true}
+	if !call.Reads {
+		primary.Sent = sentAt(call.Context())
+	}
 	response, err := primary.RoundTrip(request.WithContext(call.Context()))
 	if errors.Is(err, gateway.ErrUnknown) {
 		return nil, types.Errorf(http.StatusGatewayTimeout, "%v", err)
@@ -101,6 +106,9 @@ func (r *Region) pass(s *standing, call Call) (*http.Response, error) {
 	dropHopHeaders(response.Header)
 	return response, nil
 }
+
+// sentAt returns the time as of which the primary must judge a write that is about to be passed on. It may have come through another region.
+func sentAt(ctx context.Context) time.Time { return cmp.Or(request.From(ctx).PassedOnAt, time.Now()) }
 
 // dropHopHeaders removes what is about one connection. It keeps any other header that Connection names, as the primary would act on that too.
 func dropHopHeaders(header http.Header) {

@@ -112,9 +112,11 @@ func (r *Region) relayRead(p link.Primary, session *gateway.Session, request *ht
 
 func (r *Region) relayPush(s *standing, session *gateway.Session) error {
 	request := requestFor(s, session, http.MethodPost, gateway.ReceivePack)
+	// Relay finds the client still connected after this time, so whatever the client does once it has given up comes later.
+	primary := link.Primary{Peers: &r.peers, Own: &s.Record, Key: session.Repo, Long: true, Sent: sentAt(session.Ctx)}
 	return r.Pushes.Relay(session, func(body io.Reader, size int64) (io.ReadCloser, error) {
 		request.Body, request.ContentLength = io.NopCloser(body), size
-		return answerTo(link.Primary{Peers: &r.peers, Own: &s.Record, Key: session.Repo, Long: true}, session, request)
+		return answerTo(primary, session, request)
 	})
 }
 

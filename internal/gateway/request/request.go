@@ -132,6 +132,8 @@ type Request struct {
 	Pushed *Pushed
 	// Sender is nil unless the request is a client's, and may write. Its parts have the same.
 	Sender *sender.Sender
+	// PassedOnAt is zero unless a follower has said when it passed the request on.
+	PassedOnAt time.Time
 
 	lifetime
 	log *Log

@@ -31,6 +31,8 @@ type Sender struct {
 	Conn context.Context //nolint:containedctx // A Sender ends with its request.
 	// Recheck, unless nil, checks the client's rights again, and returns the credential by which it has them now.
 	Recheck func() (*pb.Credential, error)
+	// Sent, unless it is zero, is when a follower passed the request on. It counts as having arrived then.
+	Sent time.Time
 	// ChoseOldValues says that the values which its updates expect are the client's, and not what the gateway has read.
 	ChoseOldValues bool
 
@@ -92,6 +94,9 @@ func (s *Sender) Saw(repo string, position uint64) {
 			if s.Conn != nil {
 				seen.waited = connlimit.SilentFor(s.Conn)
 			}
+			if !s.Sent.IsZero() {
+				seen.waited = max(seen.waited, seen.at.Sub(s.Sent))
+			}
 		} else if seen.isYoung() {
 			seen.position = position
 		}
@@ -113,7 +118,7 @@ type Sighting struct {
 	Position uint64
 	// Renewable says that a new look would count.
 	Renewable bool
-	// Arrived, unless it is zero, is when the request reached this machine, and Waited how long after that Position was read.
+	// Arrived, unless it is zero, is when the request reached this machine or left a follower, and Waited how long after that Position was read.
 	Arrived time.Time
 	Waited  time.Duration
 }

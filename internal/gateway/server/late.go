@@ -12,10 +12,11 @@ import (
 	"quorate/internal/gateway/connlimit"
 	"quorate/internal/gateway/httploop"
 	"quorate/internal/gateway/region/link"
+	"quorate/internal/gateway/request"
 	"quorate/internal/gateway/sender"
 )
 
-// This file turns away the writes that a gateway finds waiting after a pause, where rule 26 cannot judge them.
+// This file turns away the writes that a gateway finds waiting after a pause, or that were held up between regions, where rule 26 cannot judge them.
 
 // maxUnreadTime is how long such a write may have waited unread. A proxy may hide that its client has given up and sent it again.
 const maxUnreadTime = 2 * time.Second
@@ -31,12 +32,15 @@ func (h *endpoints) lateness(w http.ResponseWriter, r *http.Request) error {
 	if connlimit.HasLeft(r.Context()) { // A follower would pass it on, and the primary cannot see the client.
 		return sender.ErrGone
 	}
-	// The primary takes what a follower passes on for new. Control has no history, and a lock is written with other clients' rows.
+	// The primary dates a write from when its follower passed it on. Control has no history, and a lock is written with other clients' rows.
 	passedOn := h.region.HasOthers() && h.region.IsFollower() && !strings.HasPrefix(path, link.Path)
 	if !passedOn && types.ControlTopic(r.Method, strings.TrimPrefix(path, types.Prefix)) == "" && !strings.HasSuffix(path, "/info/lfs/locks") {
 		return nil
 	}
 	unread := connlimit.SilentFor(r.Context())
+	if sent := request.SentAt(r.Header); !sent.IsZero() && !passedOn { // What is passed on again keeps that time.
+		unread = max(unread, time.Since(sent))
+	}
 	if ticket := httploop.TicketOf(w); ticket != nil {
 		unread -= ticket.Waited()
 	}

@@ -78,6 +78,7 @@ type endpoints struct {
 // admits answers a request that cannot be judged, and then returns false.
 // The status and the news of a promotion are spared, as they are needed most when nothing answers.
 func (h *endpoints) admits(w http.ResponseWriter, r *http.Request) bool {
+	link.TellClock(w, r)
 	late := h.lateness(w, r)
 	h.parts.Access.AwaitChanges()
 	path, ofAPI := strings.CutPrefix(r.URL.Path, types.Prefix)

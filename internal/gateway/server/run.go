@@ -108,7 +108,7 @@ func run(ctx context.Context, cfg *config.Gateway, ctl *clustermap.Client, route
 	}
 	cluster := router.Connect(router.Options{
 		Name: cfg.Name, TLS: peers, Map: ctl.Map(), Address: ctl.Address, Health: cfg.Health.Settings(), Log: slog.Default(), State: cfg.State,
-		Level: ctl.Level, Doubled: ctl.HearOfDoubling,
+		Level: ctl.Level, Doubled: ctl.HearOfDoubling, MayBeRevoked: ctl.MayBeRevoked,
 		InZone: func(node string) bool { return cfg.Zone != "" && ctl.View().Node(node).GetInfo().GetZone() == cfg.Zone },
 	})
 	defer cluster.Close()

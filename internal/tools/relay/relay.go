@@ -2,6 +2,7 @@
 package relay
 
 import (
+	"bytes"
 	"maps"
 	"net"
 	"slices"
@@ -21,6 +22,13 @@ type Link struct {
 	Carried atomic.Int64
 	open    sync.Map
 	held    sync.RWMutex
+	trap    atomic.Pointer[trap]
+}
+
+// trap holds up the first connection that carries a marker.
+type trap struct {
+	marker       []byte
+	sprung, open chan struct{}
 }
 
 // Start puts a TCP proxy before backend. Cut breaks the connections that it has so far, and it goes on taking new ones.
@@ -63,6 +71,13 @@ func (l *Link) Hold() (heal func()) {
 	return sync.OnceFunc(l.held.Unlock)
 }
 
+// HoldAt is Hold for the next connection that carries a marker, from that piece on. Held is closed once one has. The others go on.
+func (l *Link) HoldAt(marker string) (held <-chan struct{}, heal func()) {
+	t := &trap{[]byte(marker), make(chan struct{}), make(chan struct{})}
+	l.trap.Store(t)
+	return t.sprung, sync.OnceFunc(func() { close(t.open) })
+}
+
 type piece struct {
 	data []byte
 	due  time.Time
@@ -83,6 +98,10 @@ func (l *Link) pass(to, from net.Conn) {
 	}()
 	for p := range pieces {
 		time.Sleep(time.Until(p.due))
+		if t := l.trap.Load(); t != nil && bytes.Contains(p.data, t.marker) && l.trap.CompareAndSwap(t, nil) {
+			close(t.sprung)
+			<-t.open
+		}
 		l.held.RLock()
 		l.Carried.Add(int64(len(p.data)))
 		l.held.RUnlock()

@@ -19,7 +19,7 @@ type lateness struct {
 	namesPositions bool
 	// lateUntil is when the last late message will have arrived, and the last paused gateway resumed.
 	lateUntil time.Duration
-	// knowsRevoked has, for each revoked token, the nodes that had been told when its revocation returned.
+	// knowsRevoked has, for each revoked token, the machines that had been told when its revocation returned.
 	knowsRevoked map[string][]string
 }
 
@@ -178,6 +178,9 @@ func (r *repo) revoke() {
 		nodes := shuffled(w, protocol.NodesOf(w.control.versions[r.group][0]))
 		w.knowsRevoked[token], o.revoked = nodes[:len(nodes)/2+1], true
 		o.votedInTime = o.asked
+		if len(w.ops)%2 == 0 { // Otherwise the gateway lets the write go on, so that the replicas' own check is tried.
+			w.knowsRevoked[token] = append(w.knowsRevoked[token], gateway.name)
+		}
 	})
 }
 

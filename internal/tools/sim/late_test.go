@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"quorate/internal/consensus/policy"
 	"quorate/internal/consensus/router"
 	"quorate/internal/protocol/pb"
+	"quorate/internal/tools/knownissue"
 )
 
 func TestScenariosOfLateWrites(t *testing.T) {
@@ -27,6 +29,7 @@ func TestScenariosOfLateWrites(t *testing.T) {
 		{"it is judged if a replica with the history returns in time", (*scene).unjudgedUntilAReplicaReturns},
 		{"a push does not bring back what was erased", (*scene).pushOfTheErased},
 		{"a revoked token's write, which only the coordinator would take", (*scene).lateByARevokedToken},
+		{"one that waits for a majority which is down, and never hears of the revocation", (*scene).revokedDuringAnOutage},
 		{"a revoked token's landing takes no other with it", (*scene).revokedInAChain},
 	})
 }
@@ -260,4 +263,56 @@ func (s *scene) revokedInAChain() {
 	require.ErrorIs(s.t, answers[2].Err, router.ErrRevoked)
 	s.accepted(answers[1])
 	s.accepted(answers[3])
+}
+
+func (s *scene) pushXBy(token string) *router.Answer {
+	c := s.r.child(nil)
+	push := pushOf(update(refX, nil, c))
+	push.Credentials = []*pb.Credential{{Names: []string{token}}}
+	return s.push(s.g1, push, c)
+}
+
+func (s *scene) revokedDuringAnOutage() {
+	s.create(s.a)
+	for _, node := range []*machine{s.a, s.b, s.c} {
+		node.process.kill()
+	}
+	answer := s.pushXBy("token")
+	s.knowsRevoked["token"] = []string{s.g1.name}
+	for _, node := range []*machine{s.a, s.b, s.c} {
+		s.startWithControl(node)
+	}
+	s.wait(5 * time.Second)
+	require.ErrorIs(s.t, answer.Err, router.ErrRevoked)
+}
+
+// The name must not have "Scenarios" in it, or a mutant could be caught by a failure that is expected.
+func TestWritesThatOutlastTheirRevocation(t *testing.T) {
+	outlasts := func(t *testing.T, holdUp func(*scene) (release func()), told func(*scene) []string) {
+		s := newScene(t)
+		s.twoRounds = true
+		s.create(s.a)
+		release := holdUp(s)
+		s.pushXBy("token")
+		s.knowsRevoked["token"] = told(s)
+		require.Nil(t, s.r.head().refs[refX])
+		release()
+		s.wait(5 * time.Second)
+		var broken error
+		if s.r.head().refs[refX] != nil {
+			broken = errors.New("the write applied after its token's revocation had returned")
+		}
+		knownissue.Expect(t, "late-writes-that-still-apply", "applied after", broken)
+	}
+	t.Run("one that has its votes", func(t *testing.T) {
+		outlasts(t, func(s *scene) func() { return s.jam(traffic{kind: records}) },
+			func(s *scene) []string { return []string{s.a.name, s.b.name, s.c.name, s.g1.name} })
+	})
+	t.Run("one that has reached a majority which is paused", func(t *testing.T) {
+		outlasts(t, func(s *scene) func() {
+			s.a.process.pausedUntil, s.b.process.pausedUntil = s.now+2*time.Second, s.now+2*time.Second
+			s.jam(traffic{to: s.c}) // Or C could refuse it first.
+			return func() {}
+		}, func(s *scene) []string { return []string{s.c.name, s.g1.name} })
+	})
 }

@@ -32,5 +32,6 @@ var lateMutants = []mutant{
 	{"rule 26 forgets at a purge what was erased", "consensus/policy/administer.go", "namingAtPurge(meta), Erased: meta.Erased,", "namingAtPurge(meta),"},
 	{"rule 27 votes for a revoked token", "consensus/replica/vote.go", "asked.Credentials); revoked != nil", "asked.Credentials); revoked != nil && false"},
 	{"rule 27 confirms an entry of a revoked token", "consensus/replica/stream.go", "revokedAmong(req.GetRecord().Credentials)", "revokedAmong(nil)"},
+	{"rule 27 submits what its gateway knows to be revoked", "consensus/router/push.go", "case p.mayBeRevoked():", "case false:"},
 	{"rule 27 refuses a whole chain", "consensus/coordinator/ballot.go", "if slices.ContainsFunc(p.credentials(), revoked.EqualVT) {", "if true {"},
 }

@@ -120,6 +120,7 @@ func (m *machine) start() {
 	m.control.inform(p)
 	if m.disk == nil {
 		p.client = router.New(p.clientLoop, p.cluster)
+		p.client.MayBeRevoked = func(c *pb.Credential) bool { return slices.Contains(p.knowsRevoked[c.Names[0]], p.name) }
 		p.startWitness()
 		m.changed()
 		return

@@ -2,6 +2,7 @@
 // still has its lease. It reads no greeting, and knows nothing of repositories.
 //
 // peers.go keeps greeting each address, lease.go sums up how that ends, call.go asks the primary, and answer.go is the other side.
+// clocks.go lets the primary tell how long a write was on its way.
 package link
 
 import (
@@ -131,6 +132,8 @@ type Primary struct {
 	Key string
 	// Repeats says that the request may be sent twice, and Long that it should outlast a few failed greetings.
 	Repeats, Long bool
+	// Sent, unless it is zero, is when a client's write was passed on. The primary judges it as of then, however late it arrives.
+	Sent time.Time
 }
 
 // RoundTrip tries another address if that is safe.
@@ -205,6 +208,9 @@ func (p Primary) try(a *Address, request *http.Request) (_ *http.Response, sent 
 
 	request = request.Clone(ctx)
 	request.Header.Set(termHeader, strconv.FormatUint(p.Own.Term, 10))
+	if !p.Sent.IsZero() {
+		a.clocks.stamp(request.Header, p.Sent)
+	}
 	if request.GetBody != nil {
 		request.Body, _ = request.GetBody() // It reads from memory.
 	} else if request.Body != nil {
@@ -244,7 +250,12 @@ func forbidReplay(header http.Header) {
 func (a *Address) send(request *http.Request) (*http.Response, error) {
 	request.URL.Scheme, request.URL.Host, _ = strings.Cut(strings.TrimSuffix(a.url, "/"), "://")
 	request.Host = ""
-	return a.transport.RoundTrip(request)
+	asked := time.Now()
+	response, err := a.transport.RoundTrip(request)
+	if err == nil {
+		a.clocks.hear(response.Header, asked, time.Now())
+	}
+	return response, err
 }
 
 var receivedBytes = promauto.NewCounter(prometheus.CounterOpts{

@@ -73,6 +73,7 @@ type Address struct {
 	refusingSince time.Time
 	// brief ends when a greeting fails, and long when they have failed for longPatience.
 	brief, long patience
+	clocks      clocks
 }
 
 type patience struct {
