@@ -48,7 +48,8 @@ func (a *additions) walkPointers(revs [][]byte, q *pb.Browse_Pointers) error {
 	if len(revs) == 0 && r.repo.Push != nil { // Only what the held push adds.
 		a.whole = false
 		return a.pushed()
-	} else if len(revs) == 0 && q.Hidden {
+	}
+	if len(revs) == 0 && q.Hidden {
 		return a.walkHidden()
 	} else if len(revs) == 0 {
 		err := r.eachRef("", "", func(ref *pb.Ref) (more bool, _ error) {

@@ -35,7 +35,7 @@ var (
 type Delivery struct {
 	Repository string `json:"repository"`
 	// StoredSum and Generation tell the repository from any other that has had its name.
-	StoredSum string `json:"stored_sum"`
+	StoredSum  string `json:"stored_sum"`
 	Generation uint64 `json:"generation"`
 	// ID is that of its last event, or of the reset that it stands for. Parent is that of its first, and its events have none missing between them.
 	ID     string `json:"id,omitempty"`

@@ -152,8 +152,8 @@ func (c *Client) Remains(ctx context.Context, node, repo string, now *pb.State, 
 		r, err := stub.Remains(ctx, &inspectpb.RemainsRequest{Repo: repo, Now: now, Objects: objects})
 		remains.NodesVersion = r.GetNodesVersion()
 		remains.Remains = store.Remains{
-State: r.GetState(), Purging: r.GetPurging(), Objects: r.GetObjects(), PlainPointers: r.GetPlainPointers(), Quarantined: r.GetQuarantined(),
-}
+			State: r.GetState(), Purging: r.GetPurging(), Objects: r.GetObjects(), PlainPointers: r.GetPlainPointers(), Quarantined: r.GetQuarantined(),
+		}
 		return err
 	})
 	return remains, err

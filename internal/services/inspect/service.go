@@ -177,6 +177,6 @@ func (s *Service) Remains(_ context.Context, request *inspectpb.RemainsRequest) 
 	}
 	r, err := s.Views.Store.Remains(request.Repo, request.Now, request.Objects)
 	return &inspectpb.Remnants{
-State: r.State, Purging: r.Purging, Objects: r.Objects, PlainPointers: r.PlainPointers, Quarantined: r.Quarantined, NodesVersion: s.NodesVersion(),
-}, err
+		State: r.State, Purging: r.Purging, Objects: r.Objects, PlainPointers: r.PlainPointers, Quarantined: r.Quarantined, NodesVersion: s.NodesVersion(),
+	}, err
 }
