@@ -101,6 +101,11 @@ func Additions(c *pb.Config) []*pb.Member {
 	return slices.DeleteFunc(slices.Clone(Target(c)), func(m *pb.Member) bool { return slices.ContainsFunc(c.Members, m.EqualVT) })
 }
 
+// IsAdded reports whether one of Additions is on a node.
+func IsAdded(c *pb.Config, node string) bool {
+	return slices.ContainsFunc(Target(c), func(m *pb.Member) bool { return m.Node == node && !slices.ContainsFunc(c.Members, m.EqualVT) })
+}
+
 // Needed returns the members without which a move must not end: those that it adds or, if it makes the group smaller, all that stay.
 // Otherwise it could drop a good copy and keep a dead one.
 func Needed(c *pb.Config) []*pb.Member {

@@ -59,8 +59,7 @@ func SortByHealth(nodes []string, c *pb.Config, env Env) {
 // HealthIn is a node's health as a member of a group. One whose disk the group has yet to fill is recovering, and none is relapsed.
 func HealthIn(c *pb.Config, env Env, node string) Health {
 	health := env.Health(node)
-	isAdded := func(m *pb.Member) bool { return m.Node == node && !slices.ContainsFunc(c.Members, m.EqualVT) }
-	if slices.ContainsFunc(Target(c), isAdded) || IsStranger(c, env, node) {
+	if IsAdded(c, node) || IsStranger(c, env, node) {
 		return min(health, Recovering)
 	}
 	if health == Relapsed {

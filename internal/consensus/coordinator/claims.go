@@ -28,10 +28,10 @@ const (
 	takeOverPerGroup = 50 * time.Microsecond
 )
 
-// claimQueue holds the groups that may lack a coordinator.
+// claimQueue holds the groups that may lack a coordinator, apart from those in a line of moves.
 type claimQueue struct {
-	moving, idle []uint32
-	running      int
+	idle    []uint32
+	running int
 	// held has, for a moving group, the epoch to which its members were last loyal.
 	held map[uint32]*pb.Epoch
 	// changed has the groups whose new configurations are about to be added to idle.
@@ -140,11 +140,8 @@ func (c *Coordinator) claimIdle() {
 }
 
 func (c *Coordinator) claimQueued() {
+	c.claimMoving()
 	q := &c.claims
-	// A new disk has thousands of groups move at once. To claim one long before its turn would only put all those claims into the first second.
-	for ; len(q.moving) > 0 && q.running+len(c.moves.queued) < maxMovingGroups; q.moving = q.moving[1:] {
-		c.claimAhead(c.Map.Config(q.moving[0]))
-	}
 	for len(q.idle) > 0 && q.running < maxIdleClaims && !q.pacing {
 		group := q.idle[0]
 		q.hurrying, q.hurried = q.hurried > 0, q.hurried-1

@@ -13,7 +13,7 @@
 // When nothing contends, oneround.go has the last three steps share one round trip (rule 18).
 // acks.go says which acknowledgements count (rule 20),
 // resolve.go tells what became of a push whose answer was lost (rule 11),
-// move.go brings new members up to date (rule 15), and reset.go begins a timeline
+// move.go brings new members up to date (rule 15), lines.go says when, and reset.go begins a timeline
 // after a reopening (rule 17). The rules are those of docs/protocol.md.
 package coordinator
 

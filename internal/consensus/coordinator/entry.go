@@ -166,7 +166,7 @@ func (e *proposal) commit() {
 func (r *repo) publish() {
 	m := r.term.message(r.name, &pb.Message_Publish{Publish: &pb.Publish{Position: r.state.Position, Id: r.state.Id}})
 	for _, node := range r.term.nodes {
-		if !r.term.isStranger(node) {
+		if !r.term.isStranger(node) && !r.term.awaitsItsTurn(node) {
 			r.env.Send(node, m)
 		}
 	}

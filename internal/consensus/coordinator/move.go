@@ -13,21 +13,13 @@ import (
 // A move has two stages, and the coordinator does the same work in each: it has the new members
 // hold every repository, and then tells control (rule 15).
 //
-//   - In the first, the new members are learners. They get every message, but no majority needs them,
+//   - In the first, the new members are learners. They get every message once their copying has begun, but no majority needs them,
 //     so no push waits for the copy. This stage bears only on speed.
 //   - In the second the configuration is joint, which makes the change safe. Little is left to copy.
 
 const (
-	// maxMovingGroups are enough to share their writes to sockets and disks, and few enough that a push's messages
-	// wait only a millisecond or two behind theirs. They wait in the same queues, so moves slow down when pushes do.
-	maxMovingGroups = 16
-	// The running moves times the members' backlog is at most movesBacklog.
-	movesBacklog = 32 * time.Millisecond
 	// maxSecuring bounds the repositories of one group that are being copied.
 	maxSecuring = 8
-	// reviewGap spaces the attempts at moves that have not ended. A review looks at each, so it is longer by as much for each reviewedPerGap.
-	reviewGap      = time.Second
-	reviewedPerGap = 4096
 	// secureTimeout ends an attempt at a move. The replica goes on copying, and the next attempt finds it further.
 	secureTimeout = 15 * time.Second
 	// Learners are nearly up to date once a whole attempt has waited no longer than caughtUpWithin for any repository.
@@ -35,19 +27,6 @@ const (
 	caughtUpWithin  = time.Second
 	maxSlowAttempts = 4
 )
-
-// moves is the coordinator's work on moving groups.
-type moves struct {
-	// groups holds this node's groups that are moving.
-	groups map[uint32]bool
-	// reviewing is set while a review of them is due.
-	reviewing bool
-	queued    []*term
-	running   int
-	pacer     *protocol.Pacer
-	// unpaced counts the quiet repositories that have been secured since the last that waited for a turn of the pacer.
-	unpaced int
-}
 
 type moveState int
 
@@ -61,47 +40,13 @@ const (
 // move is a term's progress in its stage of a move.
 type move struct {
 	state moveState
+	// begun is set once an attempt has had its turn.
+	begun bool
 	// slowAttempts counts those that copied everything, but took long enough for more to have arrived.
 	slowAttempts int
 	doneAt       time.Time
 	// singly is set once a SecureAll has failed. Each member may be unable to hold another of its repositories, while every one has a majority.
 	singly bool
-}
-
-// MapChanged tells the coordinator which groups have a new configuration.
-func (c *Coordinator) MapChanged(groups []uint32) {
-	for _, group := range groups {
-		config := c.Map.Config(group)
-		delete(c.claims.held, group)
-		c.current(group, nil) // A term in an older configuration ends.
-		if protocol.IsMoving(config) && slices.Contains(protocol.NodesOf(config), c.Self) {
-			c.moves.groups[group] = true
-			c.claims.moving = append(c.claims.moving, group)
-		} else {
-			delete(c.moves.groups, group)
-		}
-	}
-	c.claimQueued()
-	c.reviewMovesLater()
-	c.claimChangedLater(groups)
-}
-
-// reviewMovesLater sees to it that each moving group has a coordinator, even an
-// idle group. Its term then does the move.
-func (c *Coordinator) reviewMovesLater() {
-	if c.moves.reviewing || len(c.moves.groups) == 0 {
-		return
-	}
-	c.moves.reviewing = true
-	c.Env.After(reviewGap*time.Duration(1+len(c.moves.groups)/reviewedPerGap), func() {
-		c.moves.reviewing = false
-		if len(c.claims.moving) == 0 {
-			c.claims.moving = slices.Sorted(maps.Keys(c.moves.groups))
-		}
-		c.startMoves() // A backlog may have ended.
-		c.claimQueued()
-		c.reviewMovesLater()
-	})
 }
 
 // resumeMove starts the term's move again if it has stopped, or repeats that it is done.
@@ -121,45 +66,6 @@ func (t *term) resumeMove() {
 // additionsUpFor reports whether every new member has been up for longer than d.
 func (t *term) additionsUpFor(d time.Duration) bool {
 	return !slices.ContainsFunc(protocol.Additions(t.config), func(m *pb.Member) bool { return t.env.UpFor(m.Node) <= d })
-}
-
-func (t *term) queueMove() {
-	if t.move.state == moveIdle && t.additionsUpFor(0) {
-		t.move.state, t.coordinator.moves.queued = moveQueued, append(t.coordinator.moves.queued, t)
-		t.coordinator.startMoves()
-	}
-}
-
-func (c *Coordinator) startMoves() {
-	for m := &c.moves; len(m.queued) > 0 && m.running < m.queued[0].movesAllowed(); {
-		t := m.queued[0]
-		m.queued = m.queued[1:]
-		if !t.ended {
-			m.running++
-			t.move.state = moveRunning
-			t.listRepos()
-		}
-	}
-}
-
-// movesAllowed returns how many moves may run, this term's among them. They are the fewer the longer work waits on its
-// members. A move's messages and writes pass a push's run in a node's queue, so nothing else would slow them.
-// So moves take only the time that pushes leave, and one always goes on.
-func (t *term) movesAllowed() int {
-	backlog := max(t.env.Backlog(t.coordinator.Self), t.othersBacklog())
-	return int(min(max(movesBacklog/max(backlog, 1), 1), maxMovingGroups))
-}
-
-// leaveMove gives the term's place among the running moves to the next.
-func (t *term) leaveMove() {
-	if c := t.coordinator; t.move.state == moveRunning {
-		t.move.state = moveIdle
-		c.moves.running--
-		c.startMoves()
-		if len(c.claims.moving) > 0 {
-			c.Env.After(0, c.claimQueued)
-		}
-	}
 }
 
 // listRepos learns the group's repositories from a majority. Each of those has

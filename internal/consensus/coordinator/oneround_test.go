@@ -19,8 +19,9 @@ type scriptedEnv struct {
 	now  time.Time
 	sent []*pb.Message
 	// sentTo has the receiver of each message, and disks the one from which each node was last heard.
-	sentTo []string
-	disks  map[string]uint64
+	sentTo   []string
+	disks    map[string]uint64
+	backlogs map[string]time.Duration
 }
 
 func (e *scriptedEnv) Now() time.Time                    { return e.now }
@@ -30,11 +31,11 @@ func (e *scriptedEnv) NewTimer(fn func()) protocol.Timer { return aftertimer.New
 func (e *scriptedEnv) Send(to string, m *pb.Message) {
 	e.sent, e.sentTo = append(e.sent, m), append(e.sentTo, to)
 }
-func (e *scriptedEnv) UpFor(string) time.Duration { return time.Hour }
-func (e *scriptedEnv) Disk(node string) uint64    { return e.disks[node] }
-func (e *scriptedEnv) RoundTrip() time.Duration   { return time.Millisecond }
-func (*scriptedEnv) Backlog(string) time.Duration { return 0 }
-func (e *scriptedEnv) last() *pb.Message          { return e.sent[len(e.sent)-1] }
+func (e *scriptedEnv) UpFor(string) time.Duration        { return time.Hour }
+func (e *scriptedEnv) Disk(node string) uint64           { return e.disks[node] }
+func (e *scriptedEnv) RoundTrip() time.Duration          { return time.Millisecond }
+func (e *scriptedEnv) Backlog(node string) time.Duration { return e.backlogs[node] }
+func (e *scriptedEnv) last() *pb.Message                 { return e.sent[len(e.sent)-1] }
 
 func TestAChainThatStartsAgainOutlivesItsFirstLanding(t *testing.T) {
 	env := &scriptedEnv{now: time.Unix(1, 0)}
@@ -71,15 +72,20 @@ func TestAChainThatStartsAgainOutlivesItsFirstLanding(t *testing.T) {
 }
 
 // offerQuietPush has the own replica accept a push that may take one round, in a group of a, b and c that changes as given.
-func offerQuietPush(change *pb.Config, down string, disks map[string]uint64) bench {
+func offerQuietPush(change *pb.Config, down string, disks map[string]uint64, begun bool) bench {
 	change.Version, change.Members = 1, members("a", "b", "c")
 	b := newBenchIn(change)
-	b.down, b.disks = down, disks
-	submit := &pb.Message_Submit{Submit: &pb.Submit{Push: pushTo("quiet", "main"), TimeoutMs: 4000, SeenAt: new(uint64(0))}}
-	b.term.coordinator.Receive(protocol.Peer{Node: "gateway"}, &pb.Message{Repo: "demo", Epoch: b.term.epoch, Body: submit})
+	b.down, b.disks, b.term.move.begun = down, disks, begun
+	b.submitQuiet()
 	accepted := &pb.Voted{Outcome: &pb.Outcome{Verdict: pb.Verdict_ACCEPTED}}
 	b.answer(b.latest(isRun), &pb.Message_Vote{Vote: &pb.Vote{Votes: []*pb.Voted{accepted}}}, "a")
 	return b
+}
+
+// submitQuiet submits a push whose gateway has just seen a sound majority.
+func (b bench) submitQuiet() {
+	submit := &pb.Message_Submit{Submit: &pb.Submit{Push: pushTo("quiet", "main"), TimeoutMs: 4000, SeenAt: new(uint64(0))}}
+	b.term.coordinator.Receive(protocol.Peer{Node: "gateway"}, &pb.Message{Repo: "demo", Epoch: b.term.epoch, Body: submit})
 }
 
 func (b bench) receiversOf(wanted func(*pb.Message) bool) (nodes []string) {
@@ -108,7 +114,7 @@ func TestAQuietPushCostsNoMoreWhileAMemberIsRefilledOrMoved(t *testing.T) {
 		{"as a dead member is replaced", &pb.Config{Next: members("a", "b", "d")}, "c", nil, []string{"a", "b"}, []string{"c", "d", "a"}},
 	} {
 		t.Run(tc.name, func(t *testing.T) {
-			b := offerQuietPush(tc.change, tc.down, tc.disks)
+			b := offerQuietPush(tc.change, tc.down, tc.disks, true)
 			require.Equal(t, []string{"a"}, b.receiversOf(isRun), "only the own replica votes before the entry is sent")
 			b.answer(b.latest(isRecord), protocol.Yes, "b")
 			require.Equal(t, tc.unvoted, b.receiversOf(func(m *pb.Message) bool { return m.GetRecord().GetUnvoted() }))
@@ -117,9 +123,43 @@ func TestAQuietPushCostsNoMoreWhileAMemberIsRefilledOrMoved(t *testing.T) {
 	}
 }
 
+func TestANewMemberIsSentNoEntryBeforeItsCopyingBegins(t *testing.T) {
+	refilled := append(members("a", "b"), &pb.Member{Node: "c", Disk: 2})
+	for node, change := range map[string]*pb.Config{"c": {Next: refilled}, "d": {Planned: members("a", "b", "d")}} {
+		b := offerQuietPush(change, "", map[string]uint64{node: protocol.Target(change)[2].Disk}, false)
+		b.answer(b.latest(isRecord), protocol.Yes, "b", "a")
+		require.NotNil(t, b.latest(isResult))
+		require.NotContains(t, b.sentTo, node)
+	}
+}
+
 // Only b could confirm the entry, and c and d are a majority of both sides without it.
 func TestAPushTakesTwoRoundsRatherThanDependOnOneMemberInASwitch(t *testing.T) {
-	b := offerQuietPush(&pb.Config{Next: members("a", "b", "d")}, "", nil)
+	b := offerQuietPush(&pb.Config{Next: members("a", "b", "d")}, "", nil, false)
 	require.Equal(t, []string{"a", "b", "c", "d"}, b.receiversOf(isRun))
 	require.Empty(t, b.receiversOf(isRecord))
+}
+
+// Two rounds cost half as much again. If a queue brought them about, it would outlast its cause.
+func TestAQueueTurnsOneRoundOffOnlyIfTheOthersAreQuicker(t *testing.T) {
+	const queue = 300 * time.Millisecond
+	for _, tc := range []struct {
+		name     string
+		down     string
+		backlogs map[string]time.Duration
+		asked    []string
+	}{
+		{"all have a queue", "", map[string]time.Duration{"a": queue, "b": queue, "c": queue}, []string{"a"}},
+		{"no majority can do without it", "c", map[string]time.Duration{"a": queue}, []string{"a"}},
+		{"the others have none", "", map[string]time.Duration{"a": queue}, []string{"a", "b", "c"}},
+		{"it is late with no queue", "", nil, []string{"a", "b", "c"}},
+	} {
+		t.Run(tc.name, func(t *testing.T) {
+			b := newBench()
+			b.down, b.backlogs = tc.down, tc.backlogs
+			b.submitQuiet()
+			b.pass(queue)
+			require.Equal(t, tc.asked, slices.Compact(slices.Sorted(slices.Values(b.receiversOf(isRun)))))
+		})
+	}
 }

@@ -93,7 +93,7 @@ func (p *poll) hedgeAfter(wait time.Duration, hedge func()) {
 }
 
 func (p *poll) ask(node string) {
-	if p.await(node); p.term.isStranger(node) { // It is asked at a later retry, should its own disk return.
+	if p.await(node); p.term.isStranger(node) || p.repo != "" && p.term.awaitsItsTurn(node) { // A later retry asks it, if that has changed.
 		return
 	}
 	if !slices.Contains(p.inFlight, node) {

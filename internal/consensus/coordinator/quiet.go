@@ -43,10 +43,7 @@ func (c *copying) secureQuiet() {
 	}
 	page := c.quiet[:min(len(c.quiet), maxSecuredAtOnce)]
 	c.paging, c.active = true, c.active+1
-	moves := &c.term.coordinator.moves
-	turns := (moves.unpaced + len(page)) / quietPerTurn
-	moves.unpaced = (moves.unpaced + len(page)) % quietPerTurn
-	moves.pacer.DoAfter(turns, func() {
+	c.term.paceQuiet(len(page), func() {
 		if c.term.ended {
 			return
 		}
@@ -61,4 +58,16 @@ func (c *copying) secureQuiet() {
 			c.quiet, c.term.move.singly = nil, true
 		})
 	})
+}
+
+// paceQuiet calls secure when some quiet repositories may be copied. In a switch, nearly all have been.
+func (t *term) paceQuiet(repos int, secure func()) {
+	if isSwitch(t.config) {
+		t.env.After(0, secure)
+		return
+	}
+	m := &t.coordinator.moves
+	turns := (m.unpaced + repos) / quietPerTurn
+	m.unpaced = (m.unpaced + repos) % quietPerTurn
+	m.pacer.DoAfter(turns, secure)
 }

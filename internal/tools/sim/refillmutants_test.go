@@ -16,6 +16,8 @@ var refillMutants = []mutant{
 	{"rule 18 keeps a confirmed entry from a new disk", "consensus/coordinator/oneround.go", "if !slices.Contains(asked, node) {", "if asked == nil {"},
 	{"a new disk is asked before its group's turn", "consensus/coordinator/poll.go", "p.term.isStranger(node)", "false"},
 	{"a read asks a new disk first", "protocol/health.go", " || IsStranger(c, env, node)", ""},
+	{"a new configuration waits for a pre-vote", "consensus/coordinator/term.go", "alone := t.mayBeFirst(highest)", "alone := false"},
+	{"the home deposes a new configuration's coordinator", "consensus/coordinator/term.go", " && highest.GetVersion() < t.config.Version {", " {"},
 	{"rule 14 overlooks a lost coordinator", "consensus/repair/owed.go", "f.Replica.Promised(group).GetNode() != peer && ", ""},
 	{"rule 14 forgets a broken link once it is back", "consensus/repair/owed.go", "!f.broken[other] && ", ""},
 	{"rule 14 takes a member that was away for current", "consensus/repair/owed.go", "!slices.ContainsFunc(nodes, mayHaveMore)", "mayHaveMore != nil && nodes != nil"},

@@ -18,6 +18,8 @@ func TestScenariosOfTheShortPath(t *testing.T) {
 		{"and while a new disk is filled", (*scene).quietPushDuringARefill},
 		{"a new disk is sent nothing before its group's turn", (*scene).quietPushBeforeARefill},
 		{"a disk that is no member confirms no entry", (*scene).strangerIsAskedToConfirm},
+		{"the first claim in a new configuration needs no pre-vote", (*scene).firstClaimAfterAChange},
+		{"but a later one does", (*scene).laterClaimAfterAChange},
 	})
 }
 
@@ -104,4 +106,24 @@ func (s *scene) strangerIsAskedToConfirm() {
 	s.jams = nil
 	s.wait(3 * time.Second)
 	require.NotEqual(s.t, pb.Verdict_ACCEPTED, rival.Outcome.GetVerdict())
+}
+
+func (s *scene) firstClaimAfterAChange() {
+	s.create(s.a)
+	s.jam(traffic{to: s.b, kind: kind[*pb.Message_PreVote]()}, traffic{to: s.c, kind: kind[*pb.Message_PreVote]()})
+	s.move(s.a, s.b, s.d)
+	s.tell(s.machines...)
+	s.requireClaimed(s.a, s.b)
+}
+
+// The home hears of a new configuration only after its replica has promised B.
+func (s *scene) laterClaimAfterAChange() {
+	s.create(s.a)
+	s.wait(time.Second)
+	s.control.write(s.control.config(0), s.control.config(0).Members, nil)
+	s.tell(s.b)
+	s.elect(s.b)
+	s.tell(s.machines...)
+	s.wait(time.Second)
+	require.Equal(s.t, s.b.name, s.c.process.set.Replica.Promised(0).Node)
 }
