@@ -60,6 +60,8 @@ type repo struct {
 	written atomic.Uint64
 	// inFlightUntil, in Unix nanoseconds, is set by a push's check and cleared by the next publication.
 	inFlightUntil atomic.Int64
+	// catchingUpUntil, in Unix nanoseconds, is set by each write of a replica that is far behind.
+	catchingUpUntil atomic.Int64
 	// unfinishedSearches counts the small reads that have given up a search since one was last resumed.
 	unfinishedSearches atomic.Int32
 	// charged is the size for which the cache has counted it.

@@ -16,6 +16,9 @@ var foldSize = objects.Size{Objects: 1024, Bytes: 8 << 20}
 const newFilesBytes = 32 << 10
 
 func (s *Store) foldIfDue(name string) error {
+	if err := s.postponeFold(name); err != nil {
+		return err
+	}
 	return s.foldIf(name, func(st *repoState) bool { return st.objects.RecentSize().Exceeds(foldSize) })
 }
 

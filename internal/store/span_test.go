@@ -5,12 +5,14 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 	"quorate/internal/protocol"
+	"quorate/internal/store/maintenance"
 )
 
 // missed is the entries that one node has taken live, with their packs.
@@ -76,9 +78,9 @@ func TestASpanStoresWhatItsPushesStoreOneByOne(t *testing.T) {
 			}
 		}
 		half := len(m.packs) / 2
-		require.NoError(t, late.PublishAll(demo, must(m.unpack(late, 0, half))))
+		require.NoError(t, late.PublishAll(demo, must(m.unpack(late, 0, half)), false))
 		late.foldNow(demo)
-		require.NoError(t, late.PublishAll(demo, must(m.unpack(late, half, len(m.packs)))))
+		require.NoError(t, late.PublishAll(demo, must(m.unpack(late, half, len(m.packs))), false))
 		for range 2 {
 			want, got := live.view(demo), late.view(demo)
 			require.True(t, snapshotOf(t, want, 0).EqualVT(snapshotOf(t, got, 0)))
@@ -118,6 +120,25 @@ func TestASpanFailsUnlessAllThatItsObjectsNeedIsThere(t *testing.T) {
 	}
 }
 
+func TestFoldsWaitForAReplicaThatIsFarBehindUnlessTheDiskIsTight(t *testing.T) {
+	n, client, disk := onFaultyDisk(t, Options{})
+	r := n.view(demo).r
+	publish := func(freeBytes uint64) {
+		disk.Usage.Store(&vfs.DiskUsage{AvailBytes: freeBytes, UsedBytes: 100<<30 - freeBytes, TotalBytes: 100 << 30})
+		require.NoError(t, n.measureSpace())
+		client.Commit("more", "file", fmt.Sprint(freeBytes))
+		p := n.runHead(demo, client)
+		require.NoError(t, n.PublishAll(demo, []replica.Step{{State: p.state, Entry: p.entry, Checked: p.checks}}, true))
+		r.catchingUpUntil.Add(int64(timeout)) // However slow this machine is.
+	}
+	publish(5 << 30)
+	require.NoError(t, n.foldIfDue(demo))
+	publish(50 << 30)
+	require.ErrorAs(t, n.foldIfDue(demo), new(maintenance.NotYet))
+	r.catchingUpUntil.Add(-int64(timeout + catchUpLasts))
+	require.NoError(t, n.foldIfDue(demo))
+}
+
 func TestASpanIsNotPublishedOnObjectsThatHaveGoneSinceItWasUnpacked(t *testing.T) {
 	t.Parallel()
 	live, late, client := twins(t, git.SHA1)
@@ -131,6 +152,6 @@ func TestASpanIsNotPublishedOnObjectsThatHaveGoneSinceItWasUnpacked(t *testing.T
 		c.dropObjects(0)
 		return nil
 	}))
-	require.ErrorIs(t, late.PublishAll(demo, steps), replica.ErrRecheck)
+	require.ErrorIs(t, late.PublishAll(demo, steps, false), replica.ErrRecheck)
 	require.True(t, before.EqualVT(late.row(demo)))
 }

@@ -22,9 +22,6 @@ import (
 // manyRefs take about a millisecond to set.
 const manyRefs = 2048
 
-// farBehindEntries is more than a replica on the live stream publishes at once.
-const farBehindEntries = 8
-
 // Record implements replica.Store.
 func (s *Store) Record(repo string, recorded *pb.Recorded, checks []replica.Checked) error {
 	if err := s.space.Allows(space.Last, 0); err != nil {
@@ -50,19 +47,20 @@ func (s *Store) Record(repo string, recorded *pb.Recorded, checks []replica.Chec
 
 // Publish implements replica.Store.
 func (s *Store) Publish(repo string, state *pb.State, entry *pb.Entry, checks []replica.Checked) error {
-	return s.PublishAll(repo, []replica.Step{{State: state, Entry: entry, Checked: checks}})
+	return s.PublishAll(repo, []replica.Step{{State: state, Entry: entry, Checked: checks}}, false)
 }
 
 // PublishAll implements replica.Store.
-func (s *Store) PublishAll(repo string, steps []replica.Step) error {
+func (s *Store) PublishAll(repo string, steps []replica.Step, farBehind bool) error {
 	if err := s.space.Allows(space.Last, 0); err != nil {
 		return err
 	}
-	// On a tight disk cleaning is what makes room for the entries, and a purge waits for the cleaning that is under way.
-	if len(steps) >= farBehindEntries && !s.space.Tight() && len(s.purges.Ready()) == 0 {
-		s.options.Jobs.NoteCatchUp()
-	}
-	return s.update(repo, lazily, func(c *change) error { return c.publish(steps) })
+	return s.update(repo, lazily, func(c *change) error {
+		if farBehind {
+			c.r.noteCatchUp()
+		}
+		return c.publish(steps)
+	})
 }
 
 // publish applies entries in a row. One that changes the meta must be alone.

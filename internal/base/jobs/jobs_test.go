@@ -389,7 +389,7 @@ func TestUpkeepWaitsForAReplicaThatCatchesUpButNotForEver(t *testing.T) {
 		return cores
 	}
 	require.InDeltaSlice(t, []float64{1, 0, 0}, catchUp(5*time.Second), 0.05)
-	m.run(remembered, false, 0)
+	m.run(catchUpLingers, false, 0)
 	require.InDeltaSlice(t, []float64{1, 1, 1}, m.run(10*time.Second, false, 0, all...), 0.05)
 	require.InDeltaSlice(t, []float64{1, 0.5, 0.5}, catchUp(4*maxHold), 0.05)
 }

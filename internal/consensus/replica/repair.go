@@ -17,6 +17,7 @@ import (
 
 const (
 	// A pull goes to a second source as well after pullHedge and two round trips, as the first may have a stalled disk.
+	// A later page gets twice the last one's time more, or a replica that is short of processor time would take in each one twice.
 	pullHedge, pullTimeout = 200 * time.Millisecond, 2 * time.Second
 	// latePullFor is how long a page that is late may still show how slow its link is.
 	latePullFor = time.Minute
@@ -278,7 +279,7 @@ func (p *repo) askSources(first string, pull *pb.Pull, done func(source string, 
 	}
 	ask(first)
 	if others := slices.DeleteFunc(p.others(), func(node string) bool { return node == first }); len(others) > 0 {
-		p.env.After(pullHedge+2*p.env.RoundTrip(), func() {
+		p.env.After(pullHedge+2*p.env.RoundTrip()+2*p.repair.pullTook, func() {
 			if awaited > 0 {
 				ask(others[0])
 			}

@@ -19,8 +19,14 @@ import (
 //
 // A span ends before any entry that fails one of these. That entry is run in full, which finds out who is at fault.
 
-// A span ends once it has maxSpanUpdates or maxSpanBytes of packs. That bounds its memory, and the time that its write takes.
-const maxSpanUpdates, maxSpanBytes = 1024, 4 << 20
+// A span ends once it has maxSpanUpdates or maxSpanBytes of packs. That bounds the time that its write takes.
+const maxSpanUpdates, maxSpanBytes = 1024, 1 << 20
+
+// maxSpanHeldBytes ends a span sooner. A few bytes of a pack can have a large file stored whole, or merged by a landing.
+func maxSpanHeldBytes() int { return min(16<<20, maxHeldBytes()/4) }
+
+// farBehindEntries is up to a second of a busy repository. A replica on the live stream lags by less, even when it is saturated.
+const farBehindEntries = 128
 
 var errNeedsRun = errors.New("the entry must be run in full")
 
@@ -34,8 +40,9 @@ type span struct {
 	// state is the one before the next step, and refs has the values that the steps so far have set.
 	state *pb.State
 	refs  map[string][]byte
-	// last has the objects of the steps so far.
-	last Checked
+	// last has the objects of the steps so far, which take heldBytes.
+	last      Checked
+	heldBytes int
 }
 
 // startSpan starts on the committed entries from first on, and reports whether there is any that a span can take.
@@ -100,6 +107,10 @@ func (s *span) work() error {
 		if err := s.unpack(view, &s.steps[i], s.packs[i]); err != nil {
 			s.steps = s.steps[:i]
 			return err
+		}
+		if s.heldBytes >= maxSpanHeldBytes() {
+			s.steps = s.steps[:i+1]
+			break
 		}
 	}
 	return nil
@@ -175,7 +186,7 @@ func (s *span) objectsOf(view View, v *pb.Voted, pack []byte) (Checked, error) {
 			return nil, err
 		}
 	}
-	s.last = checked
+	s.last, s.heldBytes = checked, s.heldBytes+checked.Bytes()
 	return checked, nil
 }
 
@@ -192,7 +203,8 @@ func (s *span) done(err error) {
 		p.vacate(func(error) {}, nil)
 		return
 	}
-	p.replica.write(func() error { return p.replica.Store.PublishAll(p.name, s.steps) }, func(err error) { p.vacate(s.end, err) })
+	farBehind := p.known.GetPosition() > s.state.Position+farBehindEntries
+	p.replica.write(func() error { return p.replica.Store.PublishAll(p.name, s.steps, farBehind) }, func(err error) { p.vacate(s.end, err) })
 }
 
 func (s *span) end(err error) {

@@ -33,7 +33,8 @@ type Store interface {
 	Publish(repo string, state *pb.State, entry *pb.Entry, checked []Checked) error
 	// PublishAll is Publish, in one write, for entries in a row that change only references.
 	// Their objects come from View.Unpack, each push's on top of the one before.
-	PublishAll(repo string, steps []Step) error
+	// FarBehind says that many more are to come, for which upkeep should wait.
+	PublishAll(repo string, steps []Step, farBehind bool) error
 	// Install durably replaces the published state, whose objects Peers.Snapshot
 	// has brought, and clears the diverged flag. What a diverged replica held is set
 	// aside. The recorded entry stays only if the state does. Only a diverged replica's position may fall.

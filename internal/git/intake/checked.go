@@ -82,7 +82,9 @@ func (r Repo) begin(push *pb.Push, earlier *Checked) (*Checked, error) {
 func (c *Checked) stackOn(earlier *Checked) {
 	c.chain, c.place = earlier.chain.through(earlier), earlier.place+1
 	c.before = c.repo.Source.With(func(id git.ID) (git.Packed, bool) { return c.chain.find(id, c.place) })
-	c.before.Files = slices.Concat(c.repo.Source.Files, c.chain.stagedBefore(c.place))
+	if staged := c.chain.stagedBefore(c.place); len(staged) > 0 {
+		c.before.Files = slices.Concat(c.repo.Source.Files, staged)
+	}
 	c.all = c.before.With(c.own)
 }
 
@@ -168,7 +170,8 @@ func (c *Checked) keep(id git.ID, packed git.Packed, buffer pack.Buffer) uint32 
 		packed = git.Packed{Kind: packed.Kind, Size: uint64(len(content)), Deflated: pack.Deflate(content)}
 		c.bytes += cap(packed.Deflated)
 	}
-	if worthCaching && content != nil && !buffer.Mapped {
+	// In a span few deltas are built on either, and a read caches those that are. Copying all would cost as much as hashing them.
+	if worthCaching && content != nil && !buffer.Mapped && (c.repo.span == nil || packed.Kind != git.Blob) {
 		c.all.Cache.Add(id, git.Object{Kind: packed.Kind, Data: content}, packed.Depth)
 	}
 	c.add(id, packed)

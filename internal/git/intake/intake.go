@@ -68,6 +68,9 @@ func (r Repo) checkInTurn(push *pb.Push, data []byte, earlier *Checked) (_ *Chec
 	}
 	c.objects = make([]object, 0, j.items.Len-1)
 	err = j.runMasked(r.mask, data)
+	if err == nil && r.span != nil && r.span.presumesNew {
+		err = j.confirmNew()
+	}
 	if err == nil {
 		err = j.finish(&c.all)
 	}

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"cmp"
 	"iter"
 
 	"quorate/internal/git"
@@ -33,6 +34,7 @@ func (j *job) link(it *item, kind git.Kind, links []fsck.Link) error {
 		if err != nil {
 			return err
 		}
+		it.firstLink = cmp.Or(it.firstLink, to)
 		if s := j.slot(to); !s.linked || s.kind != link.Kind || s.role&link.Role != link.Role { // Most links say nothing new.
 			if err := s.expect(link.Kind); err != nil {
 				return err

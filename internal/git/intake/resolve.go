@@ -165,7 +165,11 @@ func (j *job) scannedID(i int32) git.ID {
 
 func (w *worker) borrow(number int32) error {
 	s := w.slot(number)
-	stored, err := w.source.Load(s.id)
+	load := (*pack.Source).Load
+	if w.span != nil {
+		load = (*pack.Source).LoadOften
+	}
+	stored, err := load(w.source, s.id)
 	if stored.Kind == git.None {
 		return err
 	}

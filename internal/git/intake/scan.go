@@ -36,6 +36,8 @@ type item struct {
 	deltas, sibling int32
 	// tree is the slot of a commit's or a tag's tree, and parent that of a commit's first parent.
 	tree, parent int32
+	// firstLink is the slot of the first object that it was found to refer to, if any.
+	firstLink int32
 	whole        bool
 	// wide says that the entry is a tree which has added many links.
 	wide bool

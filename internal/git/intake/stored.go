@@ -22,6 +22,9 @@ var errComparedEnough = errors.New("the comparisons have used up their share of 
 // what load gives, the push is refused. This is a second guard beside the hash's own detection of attacks,
 // and it stops comparing once it has done work in proportion to the pack's size.
 func (j *job) sameAsStored(id git.ID, load func(meter) (pack.Loaded, error)) (bool, error) {
+	if j.span != nil && j.span.presumesNew {
+		return false, nil
+	}
 	allowed := min(j.limits.expandedBytes, comparedBaseBytes+comparedRatio*uint64(len(j.data)))
 	if stored, err := j.source.Has(id); !stored || j.comparedBytes > allowed || j.span != nil {
 		return stored, err

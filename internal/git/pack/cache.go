@@ -25,7 +25,8 @@ const (
 type Cache struct {
 	blobs, others *cache.Ring
 	// kinds has the kind of each id that was found in a file. That takes three system calls or more to learn, and a fetch
-	// asks it of each want at every step: may the reader have it, is it stored, how is it sent. No content is read by way of it.
+	// asks it of each want at every step: may the reader have it, is it stored, how is it sent.
+	// It has the offset too for those that LoadOften has read, which alone reads content by way of it.
 	kinds *cache.Ring
 }
 
@@ -106,16 +107,17 @@ func appendKindKey(b []byte, f *File, id git.ID) []byte {
 }
 
 // kindIn returns None unless addKind has been told that the file has the object.
-func (c *Cache) kindIn(f *File, id git.ID) git.Kind {
+// The offset is zero unless it was told that too.
+func (c *Cache) kindIn(f *File, id git.ID) (_ git.Kind, offset int) {
 	if filter := f.filter.Load(); c == nil || filter != nil && !filter.MayHave(id.Bytes()) {
-		return git.None
+		return git.None, 0
 	}
-	kind, _, _ := c.kinds.Get(appendKindKey(make([]byte, 0, 40), f, id))
-	return git.Kind(kind)
+	label, _, _ := c.kinds.Get(appendKindKey(make([]byte, 0, 40), f, id))
+	return git.Kind(label & 0xff), int(label >> 8)
 }
 
-func (c *Cache) addKind(f *File, id git.ID, kind git.Kind) {
+func (c *Cache) addKind(f *File, id git.ID, kind git.Kind, offset uint64) {
 	if c != nil {
-		c.kinds.Add(appendKindKey(make([]byte, 0, 40), f, id), uint64(kind), nil)
+		c.kinds.Add(appendKindKey(make([]byte, 0, 40), f, id), offset<<8|uint64(kind), nil)
 	}
 }

@@ -76,6 +76,9 @@ type link struct {
 	number int
 	header []byte
 	key    cacheKey
+	// knownIn is set in place of all but Kind if a cache knows that this file has the object. KnownAt may have its offset.
+	knownIn *File
+	knownAt int
 }
 
 func (l *link) found() bool { return l.file != nil || l.Kind != git.None }
@@ -152,8 +155,8 @@ func (s *Source) recallStored(id git.ID, kinds *Cache) (link, error) {
 		}
 	}
 	for _, file := range s.Files {
-		if kind := kinds.kindIn(file, id); kind != git.None {
-			return link{Packed: git.Packed{Kind: kind}}, nil
+		if kind, offset := kinds.kindIn(file, id); kind != git.None {
+			return link{Packed: git.Packed{Kind: kind}, knownIn: file, knownAt: offset}, nil
 		}
 		if at, found, err := file.find(id); err != nil {
 			return link{}, err
@@ -228,7 +231,7 @@ func (s *Source) Kind(id git.ID) (git.Kind, error) {
 	l, err := s.recall(id, s.Cache)
 	if err == nil && l.file != nil {
 		if l.Kind, err = s.kind(l); err == nil {
-			s.Cache.addKind(l.file, id, l.Kind)
+			s.Cache.addKind(l.file, id, l.Kind, 0)
 		}
 	}
 	return l.Kind, s.Explain(err)
@@ -286,6 +289,25 @@ func (s *Source) Load(id git.ID) (object Loaded, err error) {
 	l, err := s.locate(id)
 	if err == nil && l.found() {
 		object, err = s.load(l, id)
+	}
+	return object, s.Explain(err)
+}
+
+// LoadOften is Load for a reader that comes back to the same objects, as do many pushes that build on one commit.
+// It remembers their places in the files, each of which otherwise takes three system calls to find.
+func (s *Source) LoadOften(id git.ID) (object Loaded, err error) {
+	l, err := s.recall(id, s.Cache)
+	isNew := l.knownAt == 0
+	if !isNew {
+		l = linkAt(l.knownIn, l.knownAt)
+	} else if l.knownIn != nil {
+		l, err = s.locate(id)
+	}
+	if err == nil && l.found() {
+		object, err = s.load(l, id)
+	}
+	if err == nil && isNew && l.file != nil {
+		s.Cache.addKind(l.file, id, object.Kind, l.key.offset)
 	}
 	return object, s.Explain(err)
 }

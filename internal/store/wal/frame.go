@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"iter"
+	"math/bits"
 )
 
 // A frame is a header, its owner's name and a body:
@@ -83,6 +84,10 @@ func (s *span) end() uint64 { return s.start + uint64(len(s.data)) }
 
 func (s *span) add(k kind, owner string, body []byte, bodySum uint32, synced uint64) frame {
 	at := len(s.data)
+	// Append grows a long buffer by a quarter, so a burst would be copied five times, and end in one too large to be used again.
+	if need := at + headerBytes + len(owner) + len(body); need > cap(s.data) && need <= maxSpareBytes {
+		s.data = append(make([]byte, 0, 1<<bits.Len(uint(need-1))), s.data...)
+	}
 	b := binary.LittleEndian.AppendUint32(append(s.data, 0, 0, 0, 0), bodySum)
 	b = binary.LittleEndian.AppendUint32(b, uint32(len(body)))
 	b = binary.LittleEndian.AppendUint64(b, synced)

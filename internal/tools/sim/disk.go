@@ -303,10 +303,13 @@ func (d *disk) takeIn(r *repo, s *stored, e *pb.Entry, checks []replica.Checked)
 }
 
 func (d *disk) Publish(name string, state *pb.State, e *pb.Entry, checks []replica.Checked) error {
-	return d.PublishAll(name, []replica.Step{{State: state, Entry: e, Checked: checks}})
+	return d.PublishAll(name, []replica.Step{{State: state, Entry: e, Checked: checks}}, false)
 }
 
-func (d *disk) PublishAll(name string, steps []replica.Step) error {
+func (d *disk) PublishAll(name string, steps []replica.Step, farBehind bool) error {
+	if farBehind {
+		d.counts["writes far behind"]++
+	}
 	return d.writeRepo("publish", name, false, func(r *repo, s *stored) error {
 		d.counts["writes that publish"]++
 		for _, step := range steps {

@@ -116,6 +116,8 @@ type world struct {
 	clockless bool
 	// runsTake is how long a replica needs to run a push.
 	runsTake time.Duration
+	// checksHoldBytes is the memory that each check takes beside its pack.
+	checksHoldBytes int
 	// earlierRelease is set while the cluster runs a release whose rules this one has dropped.
 	earlierRelease bool
 	batches

@@ -14,7 +14,8 @@ import (
 func TestScenariosOfSpans(t *testing.T) {
 	playAll(t, []scenario{
 		{"missed pushes are taken in a few writes, and none is judged again", (*scene).missedPushes},
-		{"nor are the ballots that waited meanwhile", (*scene).ballotsThatWaited},
+		{"a span ends before its objects fill the memory", (*scene).missedPushesThatExpand},
+		{"the ballots that waited meanwhile are not run", (*scene).ballotsThatWaited},
 		{"a source's wrong pack is not stored", (*scene).sourceWithAWrongPack},
 		{"nor is a push other than the one that was voted on", (*scene).sourceWithAWrongPush},
 		{"nor an entry that does not lead to its id", (*scene).sourceWithAWrongEntry},
@@ -62,6 +63,19 @@ func (s *scene) missedPushes() {
 	require.LessOrEqual(s.t, s.counts["writes that publish"]-writes, 2)
 }
 
+func (s *scene) missedPushesThatExpand() {
+	const missed = 8
+	s.pushInARow(s.leaveCBehind(), missed)
+	s.wait(time.Second)
+	writes := s.counts["writes that publish"]
+	s.checksHoldBytes = 16 << 20
+	s.startWithControl(s.c)
+	s.withControl(5 * time.Second)
+	s.checksHoldBytes = 0
+	s.requireCaughtUp(s.c)
+	require.GreaterOrEqual(s.t, s.counts["writes that publish"]-writes, missed)
+}
+
 func (s *scene) ballotsThatWaited() {
 	s.create(s.a)
 	tip := s.pushInARow(nil, 1)
@@ -73,11 +87,11 @@ func (s *scene) ballotsThatWaited() {
 	page := s.jam(traffic{to: s.c, kind: kind[*pb.Message_Pulled]()})
 	s.pushInARow(tip, 8)
 	require.Less(s.t, s.copyOn(s.c).position()+8, s.r.head().Position)
-	judged := s.counts["pushes judged"]
+	runs := s.counts["runs and spans"]
 	page()
 	s.wait(5 * time.Second)
 	s.requireCaughtUp(s.c)
-	require.Equal(s.t, judged, s.counts["pushes judged"])
+	require.LessOrEqual(s.t, s.counts["runs and spans"]-runs, 3, "the ballot at its own position, and the spans")
 }
 
 // catchUpFromAWrongSource has C pull from peers whose copies of the third entry that it has missed are wrong.
@@ -154,4 +168,20 @@ func (s *scene) spanWithoutAnObject() {
 	s.startWithControl(s.c)
 	s.withControl(10 * time.Second)
 	s.requireCaughtUp(s.c)
+}
+
+// The store has maintenance wait for a while after each write that says that the replica is far behind.
+func TestMaintenanceGivesWayToAReplicaThatReplaysPushes(t *testing.T) {
+	s := newScene(t)
+	s.create(s.a)
+	s.jam(traffic{to: s.c, kind: runs}, traffic{to: s.c, kind: records}, traffic{to: s.c, kind: kind[*pb.Message_Pulled]()})
+	s.pushAndDelete(400)
+	s.wait(time.Second)
+	require.Zero(t, s.counts["writes far behind"], "live pushes hold nothing back")
+
+	s.jams = nil
+	s.wait(time.Minute)
+	s.requireCaughtUp(s.c)
+	require.Zero(t, s.counts["snapshots"])
+	require.Positive(t, s.counts["writes far behind"])
 }

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	"quorate/internal/consensus/replica"
 	"quorate/internal/protocol/health"
 	"quorate/internal/protocol/pb"
-	"quorate/internal/tools/knownissue"
 )
 
 // awaitNotServing models a copy whose source sends nothing. It ends once heartbeats show why, as in services/streams.
@@ -153,29 +151,4 @@ func TestARepairLeavesASourceThatIsKnownToBeDown(t *testing.T) {
 	require.NotEqual(t, copies.asked[0], copies.asked[1])
 	s.wait(10 * time.Second)
 	s.requireFull(s.c)
-}
-
-// Maintenance gives way only for a while after a node has noted a push. Otherwise it competes with the replay.
-func TestMaintenanceGivesWayToAReplicaThatReplaysPushes(t *testing.T) {
-	s, noted := newScene(t), 0
-	s.create(s.a)
-	s.c.process.set.Replica.NotePush = func() { noted++ }
-	s.pushAndDelete(1)
-	s.wait(time.Second)
-	require.Positive(t, noted, "live pushes are noted")
-
-	s.jam(traffic{to: s.c, kind: runs}, traffic{to: s.c, kind: records}, traffic{to: s.c, kind: kind[*pb.Message_Pulled]()})
-	s.pushAndDelete(20)
-	s.wait(time.Second)
-	missed := s.r.head().Position - s.c.disk.copyOf(s.r.name).position()
-	s.jams, noted = nil, 0
-	s.wait(time.Minute)
-	require.Equal(t, s.r.head().Position, s.c.disk.copyOf(s.r.name).position())
-	require.Zero(t, s.counts["snapshots"])
-
-	var idle error
-	if noted == 0 {
-		idle = fmt.Errorf("a node replayed %d entries, and took itself for idle", missed)
-	}
-	knownissue.Expect(t, "hot-second-fault-fails-pushes", "replayed 40 entries", idle)
 }

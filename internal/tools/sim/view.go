@@ -288,11 +288,12 @@ func (c *checked) Redo(tip []byte, _ *pb.Settings, won *pb.Outcome) (bool, error
 func (*checked) Rewind([]protocol.Move) ([]*pb.Rewinds, error) { return nil, nil }
 func (view) Rewinds(string) (*pb.Rewinds, error)               { return nil, nil }
 
-func (c *checked) Bytes() int { return len(c.pack) }
+func (c *checked) Bytes() int { return len(c.pack) + c.w.checksHoldBytes }
 
 // Signal does nothing, as a simulated run takes no time.
 // Signal begins a run, and so takes the time of a long one.
 func (v view) Signal(lookedUp *atomic.Bool) {
+	v.w.counts["runs and spans"]++
 	for end := v.w.now + v.w.runsTake; v.w.now < end; v.w.sleep(10 * time.Millisecond) {
 		lookedUp.Store(true)
 	}
