@@ -43,7 +43,11 @@ func TestARepositoryThatIsDamagedOnEveryReplicaCanBePurged(t *testing.T) {
 	require.Empty(t, packs)
 
 	c.Quorate("repo", "create", "app")
-	work.Git("push", "origin", "main")
+	_, err = work.Try(nil, "push", "origin", "main")
+	require.ErrorContains(t, err, "was erased from this repository")
+	clean := c.NewRepo("app")
+	clean.Commit("another", "large", noise(901<<10))
+	clean.Git("push", "origin", "main")
 	c.Converge("app")
 	c.Quorate("verify", "app")
 }
