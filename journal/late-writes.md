@@ -42,7 +42,7 @@ The proposal had a submission name a version of the rights. Rights have no order
 The first idea was to check only at the coordinator. But a revocation needs only a majority, and the coordinator may be the one that lacks it.
 The second was to check as an entry is recorded. The coordinator's own replica would still record it, the next coordinator would adopt it, and every revocation under load would end a term.
 Checking at the vote has neither fault. It leaves a write that had a majority's votes before the revocation returned, which may commit afterwards.
-To stop that too, a revocation would have to settle every repository.
+[What it would take to stop that too](bugs/late-writes-that-still-apply.md) has its own account.
 
 A revocation waits for a majority of each group, but not for a group whose majority is down. Otherwise one lost group would keep an operator from revoking any token.
 
@@ -65,6 +65,7 @@ So the rest is narrowed, and not closed:
 
 - A request whose connection has been closed is not run. The supplied HAProxy settings now pass that on.
 - A request that has waited unread on the gateway's machine is dated by the kernel, and names the last entry from before it came. That covers a paused gateway behind a proxy that keeps the connection open. The gateway also refuses it if [it fits only by what has happened since](bugs/late-unread-push-applies-after-lost-race.md).
+- A write that a follower has passed on is [dated from then](bugs/late-write-between-regions.md), however long the link holds it up.
 - The worst that such a push could do was to undo an erase. A repository now remembers the last 1,024 erased objects, and refuses a pack that has one.
 
 ## Calls that can name a version
