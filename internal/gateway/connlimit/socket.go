@@ -34,15 +34,11 @@ func stateOf(ctx context.Context) (info *unix.TCPInfo, known bool) {
 		return nil, false
 	}
 	var failure, closed error
-	ask := func(fd int) { info, failure = unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO) }
 	switch socket := p.conn.Conn.(type) {
 	case *loop.Conn:
-		closed = socket.Control(ask)
+		closed = socket.Control(func(fd int) { info, failure = askKernel(fd) })
 	case syscall.Conn:
-		var raw syscall.RawConn
-		if raw, closed = socket.SyscallConn(); closed == nil {
-			closed = raw.Control(func(fd uintptr) { ask(int(fd)) })
-		}
+		info, failure, closed = askThrough(socket)
 	default:
 		return nil, false
 	}
@@ -50,4 +46,17 @@ func stateOf(ctx context.Context) (info *unix.TCPInfo, known bool) {
 		return nil, closed != nil
 	}
 	return info, true
+}
+
+func askKernel(fd int) (*unix.TCPInfo, error) {
+	return unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+}
+
+// askThrough is apart from stateOf because its closure escapes, and would move the variables of every push's three calls to the heap.
+func askThrough(socket syscall.Conn) (info *unix.TCPInfo, failure, closed error) {
+	raw, closed := socket.SyscallConn()
+	if closed == nil {
+		closed = raw.Control(func(fd uintptr) { info, failure = askKernel(int(fd)) })
+	}
+	return info, failure, closed
 }
