@@ -9,7 +9,6 @@ import (
 	"quorate/internal/consensus/replica"
 	"quorate/internal/control/clustermap"
 	"quorate/internal/protocol"
-	"quorate/internal/protocol/pb"
 )
 
 const (
@@ -30,7 +29,7 @@ type pace struct {
 func (n *node) lags(r *replica.Replica) ([]*clustermap.Lag, []uint32) {
 	self := protocol.Peer{Node: n.cfg.Name, Disk: n.store.Watermark().Disk}
 	hasJoined := func(group uint32) bool {
-		return slices.ContainsFunc(r.Map.Config(group).GetMembers(), func(m *pb.Member) bool { return self.Is(m) })
+		return slices.ContainsFunc(r.Map.Config(group).GetMembers(), self.Is)
 	}
 	lags, outpaced, added := n.pace.report(n.pace.gains.Lags(r), hasJoined, time.Now())
 	if len(added) > 0 {

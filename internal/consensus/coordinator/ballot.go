@@ -76,7 +76,7 @@ func (r *repo) hold(first *push) {
 	if r.phase == presumed || r.isQuiet(first) {
 		b.askOwnFirst()
 	} else {
-		r.term.open(&b.poll)
+		r.term.openTo(&b.poll, r.ballotNodes()...)
 	}
 }
 

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -33,5 +34,34 @@ func TestAReplicaThatLagsDelaysNoPush(t *testing.T) {
 			}
 		}
 		require.True(t, b.term.coordinator.Idle(), "nothing is kept for %s", lagging)
+	}
+}
+
+func TestALearnerThatIsFarBehindIsSentNoBallots(t *testing.T) {
+	learning := &pb.Config{Version: 1, Members: members("a", "b", "c"), Planned: members("a", "b", "d")}
+	joint := &pb.Config{Version: 1, Members: members("a", "b", "c"), Next: members("a", "b", "d")}
+	for name, c := range map[string]struct {
+		config   *pb.Config
+		position uint64
+		ballots  int
+	}{
+		"it has nothing": {learning, 0, 3}, "it is far behind": {learning, 500, 3}, "it is near": {learning, 990, 4}, "its vote counts": {joint, 0, 4},
+	} {
+		b := newBenchIn(c.config)
+		listed := func(position uint64) protocol.Body {
+			held := &pb.Listed{}
+			if position > 0 {
+				held.Repos = []*pb.Summary{{Repo: "demo", Position: position}}
+			}
+			return &pb.Message_Listed{Listed: held}
+		}
+		b.term.move.begun = true
+		b.term.listRepos()
+		list := b.latest(func(m *pb.Message) bool { return m.GetList() != nil })
+		b.answer(list, listed(1000), "a", "b")
+		b.answer(list, listed(c.position), "d")
+		b.sent = nil
+		b.submit(pushTo("push", "main"))
+		require.Len(t, slices.DeleteFunc(b.sent, func(m *pb.Message) bool { return !isRun(m) }), c.ballots, name)
 	}
 }

@@ -47,6 +47,8 @@ type move struct {
 	doneAt       time.Time
 	// singly is set once a SecureAll has failed. Each member may be unable to hold another of its repositories, while every one has a majority.
 	singly bool
+	// farBehind has the repositories in which the last listing found the learners so.
+	farBehind map[string]bool
 }
 
 // resumeMove starts the term's move again if it has stopped, or repeats that it is done.
@@ -100,6 +102,7 @@ func (t *term) listRepos() {
 		members = append(members, from)
 		if protocol.IsQuorum(t.config, members) && !slices.ContainsFunc(protocol.Additions(t.config), silent) {
 			p.close()
+			t.move.farBehind = held.farBehind(t.config)
 			c := &copying{term: t}
 			c.quiet, c.left = held.divide(t, held.toSecure(t.config))
 			c.more()

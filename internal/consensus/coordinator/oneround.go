@@ -169,7 +169,7 @@ func (b *ballot) askOthers() {
 		r.settle()
 		return
 	}
-	for _, node := range r.term.nodes {
+	for _, node := range r.ballotNodes() {
 		if node != r.coordinator.Self {
 			b.poll.ask(node)
 		}
