@@ -44,7 +44,7 @@ func BenchmarkCatchUp(b *testing.B) {
 
 			var run report.Report
 			output := c.Quorate(slices.Concat(load, w.reuse, []string{"--seed=2", "--warmup=0s", "--duration=30s", "--json"})...)
-			require.NoError(b, json.Unmarshal([]byte(output[strings.Index(output, "{"):]), &run))
+			require.NoError(b, json.Unmarshal([]byte(output), &run))
 			liveTime, liveSettled := processorTime(b, c, live)-before, settledTime(b, c, live)-before
 			c.Start(late)
 			c.Converge(w.repo)

@@ -38,7 +38,7 @@ type item struct {
 	tree, parent int32
 	// firstLink is the slot of the first object that it was found to refer to, if any.
 	firstLink int32
-	whole        bool
+	whole     bool
 	// wide says that the entry is a tree which has added many links.
 	wide bool
 }

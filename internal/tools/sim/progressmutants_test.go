@@ -4,7 +4,7 @@ package sim
 
 var progressMutants = []mutant{
 	{"rule 2 passes over one holder of a lost pack", "consensus/coordinator/settle.go", "if !bytes.Equal(recorded.Id, passed.id) {", "if !bytes.Equal(recorded.Id, passed.id) || passed.holders != nil {"},
-	{"rule 13 gives every page two seconds", "consensus/replica/repair.go", "+2*p.repair.pullTook", ""},
+	{"rule 13 gives every page two seconds", "consensus/replica/repair.go", "4*p.env.RoundTrip()+2*p.repair.pullTook", "4*p.env.RoundTrip()"},
 	{"rule 13 catches up in silence", "consensus/replica/stream.go", "p.reportCatchingUp(req, e.Position-1)", ""},
 	{"rule 13 lets the queue expire meanwhile", "consensus/coordinator/poll.go", "r.catchingUpAt = now", "_ = r"},
 	{"rule 13 lets reads expire meanwhile", "consensus/router/locate.go", "p.catchingUpAt = p.client.now()", ""},

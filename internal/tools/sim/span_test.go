@@ -95,11 +95,11 @@ func (s *scene) ballotsThatWaited() {
 }
 
 // catchUpFromAWrongSource has C pull from peers whose copies of the third entry that it has missed are wrong.
-// It returns the position of that entry, once C has passed it or has given up on it.
-func (s *scene) catchUpFromAWrongSource(spoil func(held *stored, position uint64)) (position uint64) {
+// They are put right once C has stopped before it.
+func (s *scene) catchUpFromAWrongSource(spoil func(held *stored, position uint64)) {
 	s.pushInARow(s.leaveCBehind(), 5)
 	s.wait(time.Second)
-	position = s.copyOn(s.c).position() + 3
+	position := s.copyOn(s.c).position() + 3
 	sound := []stored{*s.copyOn(s.a), *s.copyOn(s.b)}
 	for _, m := range []*machine{s.a, s.b} {
 		m.disk.alter(s.r, func(held *stored) { spoil(held, position) })
@@ -113,7 +113,6 @@ func (s *scene) catchUpFromAWrongSource(spoil func(held *stored, position uint64
 	}
 	s.withControl(10 * time.Second)
 	s.requireCaughtUp(s.c)
-	return position
 }
 
 func (s *scene) sourceWithAWrongPack() {
