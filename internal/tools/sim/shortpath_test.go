@@ -40,6 +40,13 @@ func (s *scene) requireShortPath(newcomer *machine) {
 	require.Empty(s.t, jams.held)
 }
 
+// inspect has a gateway ask every node about the repository.
+func (s *scene) inspect(gateway *machine) {
+	p := gateway.process
+	p.clientLoop.Do(func() { p.client.Inspect(s.r.name, func(router.Inspection, error) {}) })
+	s.wait(moment)
+}
+
 // emptyC restarts C on a new disk, which control has yet to give C's place.
 func (s *scene) emptyC() {
 	s.c.process.kill()
@@ -67,7 +74,8 @@ func (s *scene) quietPushDuringARefill() {
 func (s *scene) quietPushBeforeARefill() {
 	s.create(s.a)
 	s.emptyC()
-	s.wait(time.Second)
+	s.wait(time.Minute) // It is no longer avoided for having just returned.
+	s.inspect(s.g1)     // The gateway hears from the new disk, as a real one does when it connects.
 	s.jam(traffic{from: s.a, to: s.c, only: func(m *pb.Message) bool { return m.From == pb.Role_COORDINATOR }})
 	fromCoordinator := s.jams[0]
 	s.requireShortPath(s.c)
@@ -93,9 +101,7 @@ func (s *scene) strangerIsAskedToConfirm() {
 		s.c.process.set.Replica.Learn(&pb.Summary{Repo: s.r.name, Position: 1}, s.b.name)
 	})
 	s.elect(s.a)
-	gateway := s.g2.process
-	gateway.clientLoop.Do(func() { gateway.client.Inspect(s.r.name, func(router.Inspection, error) {}) }) // It learns the epoch.
-	s.wait(moment)
+	s.inspect(s.g2) // It learns the epoch.
 	rival := s.pushX(s.g2, nil)
 	s.wait(moment)
 	s.jams = nil
@@ -116,14 +122,18 @@ func (s *scene) firstClaimAfterAChange() {
 	s.requireClaimed(s.a, s.b)
 }
 
-// The home hears of a new configuration only after its replica has promised B.
+// The home hears of a new configuration only after its replica has promised B, and it alone finds B down.
 func (s *scene) laterClaimAfterAChange() {
 	s.create(s.a)
 	s.wait(time.Second)
 	s.control.write(s.control.config(0), s.control.config(0).Members, nil)
 	s.tell(s.b)
 	s.elect(s.b)
+	s.lies[s.a.index][s.b.index] = -1
+	s.changed()
 	s.tell(s.machines...)
 	s.wait(time.Second)
 	require.Equal(s.t, s.b.name, s.c.process.set.Replica.Promised(0).Node)
+	s.lies[s.a.index][s.b.index] = 0
+	s.changed()
 }
