@@ -1,20 +1,24 @@
-# A refill fails pushes at a load that two nodes had served
+# A refill failed pushes at a load that two nodes had served
 
-State: open.
+State: fixed.
 
 An outside tester found it, with `refill-refuses-what-two-nodes-serve.sh`.
 
-**How it shows.** Three nodes with a core each hold 20,000 repositories. With one down, the others serve 1,800 pushes a
-second and fail none. When it returns empty, 3,440 to 10,063 of 81,000 pushes are told `busy`.
+**How it showed.** Three nodes with a core each held 20,000 repositories. With one down, the others served 1,800 pushes a
+second and failed none. When it returned empty, 3,440 to 10,063 of 81,000 pushes were told `busy`.
 
-**Likely cause.** The planner makes every group of the new disk joint at once. In a joint group `mayTakeOneRound` and
-`probe.startLean` turn their short cuts off, so pushes in one round fell from 99% to 7%. The survivors get busier,
-`backgroundGap` slows the moves to their floor, and that keeps the groups joint. A survivor's next garbage collection
-then makes a queue.
+**Cause.** Two loops made pushes dearer when there was least to spare. Every group of the new disk became joint at once,
+which turned off one round and lean probes. The survivors got busier, the moves slowed to their floor, and the groups
+stayed joint. And any queue on a coordinator's node made its own replica seem late, which also turned off one round, and
+so kept the queue long.
 
-**Fix.** No fix has been tried in the project. The tester's patch, which refilled in waves and paused for a backlog,
-failed 0, 0 and 1,254 pushes in three runs.
+**Fix.** A moving group keeps one round and lean probes, and a new disk is sent nothing before its group's turn. A queue
+that the other members share no longer turns one round off. Copies stand while a member has a queue.
+[The design](../the-short-path-in-a-move.md) has the figures, and what is still missed.
 
-**Test.** `TestAQuietPushCostsNoMoreWhileAMemberIsRefilled` (`internal/consensus/coordinator`) shows the second round,
-and is expected to fail. Only the script shows the failed pushes. The simulator's scenario "a group that is moving takes
-two rounds" requires today's rule, so a fix must either make one round safe in a joint group, or keep few groups joint.
+**Cost.** If control stops during a refill, the groups that it has not begun wait for it. Under an overload that lasts, a
+coordinator begins only 16 groups a second.
+
+**Test.** `TestAQuietPushCostsNoMoreWhileAMemberIsRefilledOrMoved`, `TestAQueueTurnsOneRoundOffOnlyIfTheOthersAreQuicker`
+and `TestCopiesWaitWhileAMemberHasAQueueButNotForEver` in `internal/consensus/coordinator`, and the simulator's
+`TestScenariosOfTheShortPath` with its mutants. Only the script shows the failed pushes.
