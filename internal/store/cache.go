@@ -3,10 +3,10 @@ package store
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"quorate/internal/base/cache"
 	"quorate/internal/base/jobs"
@@ -30,7 +30,7 @@ type repo struct {
 	name   string
 	keys   db.Contents
 	rowKey []byte
-	folder *objects.Folder
+	folder objects.Folder
 	// state is nil until it is loaded.
 	state   stateCell
 	loading sync.Mutex
@@ -124,15 +124,26 @@ func (s *Store) pinNew(name string) *repo {
 	if s.repos.Bytes() > s.options.cacheBytes { // Repositories stay until the database has their writes.
 		_ = s.log.CatchUp() // The database has reported its damage.
 	}
-	fresh := &repo{
-		store: s, name: strings.Clone(name), keys: s.contentsOf(name), rowKey: slices.Clone(s.rowKey(name)),
-		folder: s.objects.NewFolder(s.folderOf(name)),
-	}
+	fresh := s.newRepo(name)
 	return s.repos.Update(fresh.name, func(r *repo, _ bool) *repo {
 		r = cmp.Or(r, fresh)
 		r.pins.Add(1)
 		return r
 	})
+}
+
+// newRepo gives the repository's names and keys one allocation, as each collection visits those of every repository.
+func (s *Store) newRepo(name string) *repo {
+	keys, rowKey, path := s.contentsOf(name), s.rowKey(name), s.folderOf(name)
+	all := make([]byte, 0, len(name)+len(keys)+len(rowKey)+len(path))
+	own := func(text string) []byte {
+		all = append(all, text...)
+		return slices.Clip(all[len(all)-len(text):])
+	}
+	fixed := func(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
+	r := &repo{store: s, name: fixed(own(name)), keys: own(string(keys)), rowKey: own(string(rowKey))}
+	r.folder.Init(s.objects, fixed(own(path)))
+	return r
 }
 
 // shed lets go of a large last entry and of the references that it set, once the database has them. The next write would come too late:

@@ -51,6 +51,7 @@ func (st repoState) resting() *repoState {
 	if n := len(st.newest); n > 0 && st.newest[n-1].updates <= maxRestingUpdates {
 		st.restedEntry, _ = st.newest[n-1].MarshalVT() // Without it, readers ask the database.
 	}
+	st.objects.Rest()
 	st.row, st.ancestors, st.newest, st.updates, st.encoded = nil, nil, nil, 0, b
 	return &st
 }
@@ -62,6 +63,7 @@ func (st *repoState) decoded() *repoState {
 	}
 	awake, ancestorsAt := *st, 4+binary.LittleEndian.Uint32(st.encoded)
 	awake.row, awake.encoded = emptyRow(), nil
+	awake.objects.Wake()
 	err := awake.row.UnmarshalVT(st.encoded[4:ancestorsAt])
 	if rest := st.encoded[ancestorsAt:]; err == nil && len(rest) > 0 {
 		awake.ancestors = &db.StoredAncestors{}

@@ -46,7 +46,7 @@ func TestARepositoryWakesAsItWas(t *testing.T) {
 	n.requireSound(demo)
 }
 
-// Each collection visits what is counted here. Before repositories rested, each kept 42 objects.
+// Each collection visits what is counted here.
 func TestAnIdleRepositoryKeepsFewObjects(t *testing.T) {
 	const repos = 200
 	n, random := newNode(t, Options{still: true}), rand.NewChaCha8([32]byte{})
@@ -62,5 +62,5 @@ func TestAnIdleRepositoryKeepsFewObjects(t *testing.T) {
 	kept := allocations.In("store", "protocol", "git/").Of(func() { fill("counted") }).KeptObjects / repos
 	t.Logf("%d objects", kept)
 	require.Positive(t, kept)
-	require.LessOrEqual(t, kept, int64(22))
+	require.LessOrEqual(t, kept, int64(14))
 }

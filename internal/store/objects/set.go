@@ -51,6 +51,7 @@ type Folder struct {
 	mu sync.Mutex
 	// readers counts the holds on each version.
 	readers []readers
+	room    [1]readers
 	// heldPacks has what HoldPacks was given.
 	heldPacks []*[]Pack
 }
@@ -61,7 +62,14 @@ type readers struct {
 }
 
 // NewFolder returns a repository's folder. There is one at a time for a path.
-func (s *Shared) NewFolder(path string) *Folder { return &Folder{Path: path, shared: s} }
+func (s *Shared) NewFolder(path string) *Folder {
+	f := &Folder{}
+	f.Init(s, path)
+	return f
+}
+
+// Init is NewFolder for a Folder that is part of something else.
+func (f *Folder) Init(s *Shared, path string) { f.Path, f.shared, f.readers = path, s, f.room[:0] }
 
 // Hold asks that the files which the folder has now stay until Release is given the result.
 func (f *Folder) Hold() (version uint64) {
@@ -178,6 +186,21 @@ func (l *RecentsLoader) Fill(s *Set) {
 		s.recents, l.recents = l.recents, recents{items: loaded[:0]}
 	}
 	loaders.Put(l)
+}
+
+// Rest drops the index of the recent objects, if that is quick to make again. No reader may have the set until Wake is called.
+func (s *Set) Rest() {
+	const quickObjects = 64
+	if s.recents.size.Objects <= quickObjects {
+		s.recents.index = nil
+	}
+}
+
+// Wake undoes Rest.
+func (s *Set) Wake() {
+	if s.recents.index == nil {
+		s.recents.index = &recentIndex{}
+	}
 }
 
 // Where returns the set with only the packs for which keep holds.

@@ -26,7 +26,8 @@ type Tables struct {
 
 // NewTables returns tables that are empty until they are loaded.
 func NewTables(database *db.DB, keys db.Contents) Tables {
-	return Tables{Refs: New(database, keys), Rewinds: New(database, keys.Inner(db.RewindsPart)), tags: New(database, keys.Inner(db.DerivedPart))}
+	inner, size := slices.Concat(keys, []byte{db.RewindsPart}, keys, []byte{db.DerivedPart}), len(keys)+1 // Both of keys.Inner, in one allocation.
+	return Tables{Refs: New(database, keys), Rewinds: New(database, inner[:size:size]), tags: New(database, slices.Clip(inner[size:]))}
 }
 
 // LoadRewinds is Set.LoadAll for the rewinds.
