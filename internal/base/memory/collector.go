@@ -21,7 +21,7 @@ const (
 	// A collection costs as much as the heap is large. So a busy process gets room for
 	// busyCycle of its garbage, up to maxBusyFactor times its heap, as far as the budget goes.
 	busyCycle     = 30 * time.Second
-	maxBusyFactor = 2
+	maxBusyFactor = 3
 	// A heap that is large anyway gets room in proportion, even beyond the budget, or collecting would never end.
 	minGCPercent = 30
 	// Only memory that this many collections in a row have found live may take the process beyond its budget.

@@ -44,8 +44,8 @@ func TestOnlyALargeBusyHeapGetsMoreRoom(t *testing.T) {
 	}
 	assert.EqualValues(t, 128, roomMib(400, 4))
 	assert.EqualValues(t, 300, roomMib(400, 10))
-	assert.EqualValues(t, 800, roomMib(400, 40))
-	assert.EqualValues(t, 800, roomMib(400, 5000))
+	assert.EqualValues(t, 1200, roomMib(400, 40))
+	assert.EqualValues(t, 1200, roomMib(400, 5000))
 	assert.EqualValues(t, 128, roomMib(20, 5000), "a stream through a small heap is cheap to collect")
 }
 
