@@ -56,6 +56,8 @@ type repo struct {
 	pins atomic.Int32
 	// use is one of the constants of resting.go.
 	use atomic.Int32
+	// linePlace is guarded by awakeRepos.mu.
+	linePlace uint64
 	// written is the log address after its last write. Until that is applied, only the state has it.
 	written atomic.Uint64
 	// inFlightUntil, in Unix nanoseconds, is set by a push's check and cleared by the next publication.
@@ -70,7 +72,7 @@ type repo struct {
 
 func (s *Store) newRepoCache() *cache.Cache[string, *repo] {
 	return cache.New(cache.Options[string, *repo]{
-		Bytes: s.options.cacheBytes, Shards: repoShards,
+		Bytes: s.options.cacheBytes, Shards: repoShards, Dropped: s.awake.leave,
 		Size: func(_ string, r *repo) int64 { return r.charged.Load() },
 		Pinned: func(r *repo) bool {
 			return r.pins.Load() > 0 || r.written.Load() > s.log.Applied().Address || r.inFlightUntil.Load() > time.Now().UnixNano()

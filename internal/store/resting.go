@@ -82,38 +82,50 @@ const (
 )
 
 // awakeRepos is a line of the repositories that are awake. One that gets to its head without another use rests.
-// It has names, so that it keeps none in memory that the cache has let go.
 type awakeRepos struct {
 	mu   sync.Mutex
 	line []awakeRepo
+	// passed counts those that have left the head. A repository's linePlace counts from the same start.
+	passed uint64
 }
 
 type awakeRepo struct {
-	name  string
+	// repo is nil once the cache has let go of it.
+	repo  *repo
 	since time.Time
 }
 
-func (a *awakeRepos) join(name string) {
+func (a *awakeRepos) join(r *repo) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.line = append(a.line, awakeRepo{name, time.Now()})
+	r.linePlace, a.line = a.passed+uint64(len(a.line)), append(a.line, awakeRepo{r, time.Now()})
+}
+
+// leave is the cache's Dropped. Without it, a walk over many wide repositories would keep them in memory uncounted.
+func (a *awakeRepos) leave(_ string, r *repo) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if i := r.linePlace - a.passed; i < uint64(len(a.line)) && a.line[i].repo == r {
+		a.line[i].repo = nil
+	}
 }
 
 // next takes the head of the line, if it has waited long enough.
-func (a *awakeRepos) next() (name string, found bool) {
+func (a *awakeRepos) next() (r *repo, found bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if len(a.line) == 0 || time.Since(a.line[0].since) < idle.RestAfter/2 {
-		return "", false
+		return nil, false
 	}
-	name, a.line[0], a.line = a.line[0].name, awakeRepo{}, a.line[1:]
-	return name, true
+	r, a.line[0] = a.line[0].repo, awakeRepo{}
+	a.line, a.passed = a.line[1:], a.passed+1
+	return r, true
 }
 
 // noteUse has a repository that wakes pay for the rest of another. Most go through the line twice, as a push uses its repository several times.
 func (r *repo) noteUse() {
 	if r.use.Load() != usedInLine && r.use.Swap(usedInLine) == notInLine {
-		r.store.awake.join(r.name)
+		r.store.awake.join(r)
 		r.store.restIdle(3)
 	}
 }
@@ -121,18 +133,17 @@ func (r *repo) noteUse() {
 // restIdle looks at up to so many repositories at the head of the line.
 func (s *Store) restIdle(most int) {
 	for looked := range most {
-		name, found := s.awake.next()
+		r, found := s.awake.next()
 		if !found {
 			return
 		}
-		r, found := s.repos.Peek(name)
 		switch {
-		case !found || r.use.Load() == notInLine: // The name was in line for one that has been evicted since.
+		case r == nil:
 		case r.pins.Load() == 0 && r.written.Load() <= s.log.Applied().Address && r.use.CompareAndSwap(inLine, notInLine):
 			r.rest()
 		default:
 			r.use.Store(inLine)
-			s.awake.join(name)
+			s.awake.join(r)
 		}
 		if looked%64 == 63 {
 			loop.GiveWay()

@@ -46,6 +46,15 @@ func TestARepositoryWakesAsItWas(t *testing.T) {
 	n.requireSound(demo)
 }
 
+func TestTheLineKeepsNoRepositoryThatWasEvicted(t *testing.T) {
+	n, _ := started(t, Options{still: true})
+	n.restAll()
+	must(n.Read(demo)).Close()
+	n.repos.Remove(demo)
+	require.Len(t, n.awake.line, 1)
+	require.Nil(t, n.awake.line[0].repo)
+}
+
 // Each collection visits what is counted here.
 func TestAnIdleRepositoryKeepsFewObjects(t *testing.T) {
 	const repos = 200
