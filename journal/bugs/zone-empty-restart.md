@@ -2,17 +2,29 @@
 
 State: open.
 
-An outside tester found it, with `zone-empty-restart.sh`.
+An outside tester found it, with `zone-empty-restart.sh`. The refill is no longer slow, but it still delays pushes.
 
-**How it shows.** Three nodes share two cores, and hold 20,000 small repositories at two fifths of their capacity. One
-starts again with empty folders. The refill takes 45 to 50 s, and the p99 of pushes is 400 ms or more. Most runs fail no
-push, but three earlier ones failed 1,300 to 3,800.
+**How it showed.** Three nodes share two cores, and hold 20,000 small repositories at two fifths of their capacity. One
+starts again with empty folders. The refill took 45 to 50 s, and the p99 of pushes was 400 ms or more. Most runs failed no
+push, but three failed 1,300 to 3,800.
 
-**Likely cause.** It has not been proved. The copies and the pushes compete for the cores, and `backgroundGap` slows
-only the copies, not the walks over all groups and watched repositories. Every group is also [joint
-meanwhile](refill-refuses-what-two-nodes-serve.md), so each push costs more.
+**Causes that are removed.** Every group was [joint meanwhile](refill-refuses-what-two-nodes-serve.md), so each push cost
+more. Each node also went through all of its groups after every change of the map, and through all the repositories that
+it was behind on every 50 ms. [That work now follows what has changed](../cost-follows-the-change.md), which also has its cost.
 
-**Fix.** [Copying in batches](../refill-in-batches.md) did not end it. No other fix has been tried.
+**What is left.** On a quiet machine, `1b342773` was full after 16, 14 and 15 s, and failed no push. The p99 meanwhile was
+225, 156 and 119 ms, where the script allows 100, 112 and 100. With the start put off for 6 s, the kill alone gave at most
+39 ms in any second, so it is the copying that delays pushes.
 
-**Test.** Only the script shows it, as it is a matter of times on a loaded machine. The test of the joint groups shows
-one of its likely causes.
+**Likely cause.** It has not been proved. The copies take the two cores from half busy to over four fifths, and each node
+has one thread, so a push waits for the kernel at every step. The pace cannot fall below 25 batches a second for each
+core that a node sees, and all three see both. That is 1,200 repositories a second, and about 700 would end in time.
+A lower floor was not tried, as it also governs the repairs after a zone's return.
+
+**Tests.** These count work, and fail without their fixes: `TestTheWorkOfARefillsStepDoesNotGrowWithTheGroups` and
+`TestAReviewAfterARestartLooksAtNoGroupForWhichNothingHasHappened` (`internal/consensus/recovery`),
+`TestRepositoriesThatOnlyKeepEntriesAreSeldomSwept` (`replica`) and `TestSmallBatchesShareATurnOfThePace` (`repair`).
+The first looked at 3.6 million configurations with 16,384 groups and at 7,610 with 40, and now looks at as many in both.
+
+`TestARefillTakesLittleOfTheProcessorsThatPushesWaitFor` (`internal/node`) computes the floor's share of a core, and is
+expected to fail. Only the script shows the delay.
