@@ -126,7 +126,7 @@ func (s *Server) serve(socket net.Conn) {
 	ctx, cancel := context.WithCancel(s.closed)
 	defer cancel()
 	context.AfterFunc(ctx, func() { socket.Close() })
-	metered := &meteredConn{Conn: socket, ctx: ctx}
+	metered := &meteredConn{Conn: socket, ctx: ctx, hangUp: cancel}
 	conn, channels, requests, err := s.logIn(ctx, metered)
 	if err != nil {
 		return

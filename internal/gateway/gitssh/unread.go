@@ -34,8 +34,9 @@ const (
 // meteredConn is a socket whose unread input is paid for. It counts nothing before charge is called.
 type meteredConn struct {
 	net.Conn
-	// ctx ends with the connection.
+	// ctx ends with the connection, which hangUp brings about.
 	ctx     context.Context
+	hangUp  func()
 	changed wake.Broadcast
 	garbage memory.Brake
 
@@ -81,6 +82,16 @@ func (c *meteredConn) Read(p []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.unread = min(c.unread+int64(n), int64(c.channels)*channelWindow)
+	return n, err
+}
+
+// Write ends the connection if it fails. The library would wait for a read to fail too. But from then on each read of a channel
+// gives the write's error, so nothing takes the unread input, and a socket that is held back would never be read again.
+func (c *meteredConn) Write(p []byte) (int, error) {
+	n, err := c.Conn.Write(p)
+	if err != nil {
+		c.hangUp()
+	}
 	return n, err
 }
 
