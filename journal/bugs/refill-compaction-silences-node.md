@@ -1,18 +1,20 @@
-# Replicas fall silent together while their databases compact
+# Replicas fell silent together while their databases compacted
 
-State: open.
+State: fixed.
 
 An outside tester found it, with `refill-compaction-silences-node.sh`.
 
-**How it shows.** One of three nodes is down, and the others have a core each. At 2,000 pushes a second their databases
-compact within seconds of each other. Each answers no ping for about 0.7 s, so the gateway finds them down. In four runs
+**How it showed.** One of three nodes was down, and the others had a core each. At 2,000 pushes a second their databases
+compacted within seconds of each other. Each answered no ping for about 0.7 s, so the gateway found them down. In four runs
 2,032 to 6,221 pushes were told `busy` or `no quorum`.
 
-**Likely cause.** Pebble's flushes and compactions run as plain goroutines, which never call `loop.GiveWay`. On one
-processor the event loop then gets next to no turn. Why Go starves it for so long has not been proved. Replicas write
-the same bytes into memtables of the same size, so they compact together.
+**Cause.** Pebble writes a table with two goroutines, which hand each other blocks and never give way. Beside them and any timer of 10 ms,
+Go runs a goroutine that has yielded only once in 0.6 s. [background-work.md](../background-work.md) shows why. Replicas write the same
+bytes into memtables of the same size, so they flushed and compacted together.
 
-**Fix.** No fix has been tried in the project. With the tester's patch, in which compactions give way, three runs failed
-0, 0 and 1,565 pushes.
+**Fix.** The writer of a table gives way after each block, and rests while short work queues, unless the database is falling behind.
+Each start draws the size of its memtables. The loop also keeps its processor for as long as others last kept it, and does not rely on Go to poll.
 
-**Test.** Only the script shows it. It depends on Go's scheduler under load, so a test would not fail every time.
+**Cost.** On a busy node a flush or a compaction takes up to eight times as long. Memtables are a sixth smaller on average, so there are a fifth more flushes.
+
+**Tests.** `internal/store/db/pacing_test.go`, `internal/base/loop/background_test.go` and `TestABusyProcessWithOneProcessorDoesNotRelyOnGoToPoll`.
