@@ -71,7 +71,9 @@ func TestNoEventIsLostWhileLongWorkWakesThePoller(t *testing.T) {
 
 func TestABusyProcessWithOneProcessorDoesNotRelyOnGoToPoll(t *testing.T) {
 	p := newPoller()
-	defer func() { _ = errors.Join(p.nested.Close(), unix.Close(p.epoll), unix.Close(p.bell), unix.Close(p.alarm)) }()
+	defer func() {
+		_ = errors.Join(p.nested.Close(), unix.Close(p.epoll), unix.Close(p.bell), unix.Close(p.alarm))
+	}()
 	at := now()
 	p.windowBegan, p.wakes = at-window, busyWakes
 	p.countWake(at, 1)
@@ -108,6 +110,7 @@ func BenchmarkShareBesideLongWork(b *testing.B) {
 			left := b.N
 			next = func() {
 				for began := now(); now()-began < taskTime; {
+					continue
 				}
 				if left--; left > 0 {
 					Go(next)
