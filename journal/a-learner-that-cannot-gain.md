@@ -2,8 +2,8 @@
 
 A drain to a node with an eighth of a core, at 500 pushes a second, had not ended after 150 s. The node was 17,000 entries
 behind, and `status` said to wait. [The throttle](bugs/hot-throttle-only-delays.md) was meant to prevent that, and could not.
-Cheaper catching up lets that drain end, in 52 s. But some node is always too slow for some repository, so a move must
-notice, say so, and go elsewhere.
+Cheaper catching up lets that drain end. But some node is always too slow for some repository, so a move must notice,
+say so, and go elsewhere.
 
 ## Who notices
 
@@ -43,6 +43,19 @@ These are single runs on a busy machine, with five nodes, 1,000 pushes a second,
 |---|---|---|---|
 | With ballots | 66 s, and not by 54 | 83 s | 105 s |
 | Without | 33 s, and not by 23 | 59 s | 79 s |
+
+## The tester's drain
+
+`hot-drain-never-ends.sh` has no other node to choose, so it ends only if an eighth of a core outruns 500 pushes a second.
+The margin is small, and all of these runs shared the machine.
+
+| Build | The drain |
+|---|---|
+| With spans | Ended in 52 s |
+| With no ballots for the learner too, beside fault tests that tripled the pushes' waits | **Had not ended after 150 s.** It gained 1,100 entries in the first 50 s, and then lost 11,000. `status` and `drain` said so |
+| With the cheaper spans of `5cebb659` too | Ended in 21 s. A shorter run with a profile had gone from 7,266 behind to 1,419 when it was stopped, at 47 s |
+
+In that profile 65% of the learner's time went to unpacking spans, 7% to messages, and 7% to `expireOffers`, which walks every held entry.
 
 ## What is left
 

@@ -16,4 +16,8 @@ answer. To lower that of the others, the coordinator would have to refuse pushes
 
 **Cost.** Clients that do wait for each other no longer give a lagging replica 20 s at a quarter of the rate.
 
+A replica that never keeps up costs the others nothing that we could measure. After 73 s at 500 pushes a second, with one
+replica at a fortieth of a core and 20,000 entries behind, they had 848 and 868 MB of memory, and 268 and 263 MB on disk.
+With all three current they had 715 to 906 MB, and 264 to 278. `status` named the node and its lag.
+
 **Test.** `TestAReplicaThatLagsDelaysNoPush` (`internal/consensus/coordinator`).
