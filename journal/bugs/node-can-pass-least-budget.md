@@ -28,9 +28,9 @@ The most memory in MiB, apart from the program's own pages, on that busy machine
 |---|---|---|---|
 | Before | 5 | 88 to 167 | 103 to 115 |
 | With the node's fix | 12 | 81 to 88 | 102 to 178 |
-| With both | RUNS | NODES | GATE |
+| With both | 44 | 72 to 88 | 88 to 127 |
 
-None of this ran under a cgroup's limit.
+One of those 44 failed for [another reason](held-back-ssh-connection-keeps-its-memory.md). The 20 since that fix passed, ten of them with the newest Git. None of this ran under a cgroup's limit.
 
 **Cost.** A process whose memory in use really grows past its budget collects without pause for two more cycles. At the least budget, a fetch that must inflate over 2 MiB always takes a job.
 
