@@ -57,6 +57,41 @@ Four variants of the fourth row ran side by side on a quiet machine, once each, 
 
 All four stalled at the same two moments, about 20 s apart, and had a p99 of 50 to 200 ms between those. So no pace was going to mend the p99.
 
+## Against 0.8.0
+
+These ran alternately on a quiet 32-core machine, beside one variant and one drain. The load is 55% of the capacity that each run measured.
+The new build also has this release's other work on walks, compactions and the heap. The down period includes the kill.
+
+| Three runs each | 0.8.0 | Now | Target |
+|---|---|---|---|
+| Pushes/s | 1,153; 1,679; 1,403 | 1,755; 1,633; 1,546 | |
+| Failed pushes | 3,900; 7,053; 1,670 | 0; 0; 0 | None: met |
+| Every group has three members after | 13,403 to 14,924 were left at 36 s | 26.0; 27.3; 23.0 s | 30 s: met. The aim of 14 is not |
+| Pushes in one round | 9%; 4%; 4% | 95%; 95%; 97% | |
+| p99 of the refill, ms | Failures | 271; 288; 261 | |
+| With the node down | 478; 429; 416 | 151; 109; 52 | |
+| The one over the other | | 1.8; 2.6; 5.0 | 2: **missed in two** |
+
+Each change was then left out, in one run each. So a difference under a fifth means nothing.
+
+| Left out | Pushes/s | Done after | p99; down, ms | Messages for each push | What it gains |
+|---|---|---|---|---|---|
+| One round and lean probes while moving | 953 | 22.9 s | 248; 111 | 19.5 | Not shown: this run chose a light load. With waves, only an eighth of the groups move at a time |
+| A queue is not held against the own replica | 1,669 | 27.4 s | 239; 175 | 15.1 | 95% in one round against 89%, and no time. It mattered when collections were longer |
+| The brake | 1,747 | 25.3 s | 1,092; 106 | 17.3 | Three quarters of the p99, for next to no time |
+| No pre-vote | 1,601 | 25.2 s | 282; 55 | 17.5 | About two messages for each push, and no time |
+| Shared turns | 1,626 | 147 groups left at 36 s | 239; 67 | 13.5 | 10 s |
+| Waves | 1,502 | 24.6 s | 550; 35 | 16.2 | Half of the p99, in the first seconds |
+
+One of nine nodes, with a core each and 36,000 repositories, was drained at 600 pushes a second (`scripts/targets BINARY drain`). No push failed.
+The calm is only six seconds long, and its p99 was 6 to 9 ms. **The drain's targets of 1.5 and 1.2 times calm are missed,** and the two builds' ranges overlap.
+
+| | 0.8.0 | Now |
+|---|---|---|
+| It took, s | 26.5; 23.4; 23.4 | 22.5; 23.6; 24.6 |
+| p99 of its repositories, ms; times calm | 26.7, 11.1, 12.2; 3.1, 1.5, 1.7 | 15.9, 13.6, 11.2; 2.2, 2.1, 1.5 |
+| Of the others | 26.7, 10.9, 11.6; 3.2, 1.6, 1.7 | 8.3, 10.8, 9.7; 1.3, 1.6, 1.4 |
+
 ## Wrong guesses
 
 - **That the joint configuration was the only thing to turn one round off.** The counter stood at zero for seconds in groups that
@@ -81,5 +116,6 @@ All four stalled at the same two moments, about 20 s apart, and had a p99 of 50 
   each, and up to six listings. On a survivor the copy is 30% of that, listings 17%, messages and the coordinator about 35%, and the
   collector and notes the rest. Sending `SecureAll` only to the members that need it, and answering it from the group's digest, would each save under a tenth.
   Only a claim and a move for many groups at once would reach 14 s at this load.
+- **The refill takes all that is spare.** The survivors are 93 to 94% busy, and the median push takes 25 ms against 10. A lower brake would trade the 30 s for the p99.
 - **A survivor's collection takes more than it has to spare,** with or without a refill. The brake stops the copies then, but the queue still takes seconds to drain.
 - **A fleet's drain** has three configurations for each group, and every process hears of each. That was not changed, and not measured at full size.

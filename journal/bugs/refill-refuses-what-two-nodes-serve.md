@@ -14,7 +14,8 @@ so kept the queue long.
 
 **Fix.** A moving group keeps one round and lean probes, and a new disk is sent nothing before its group's turn. A queue
 that the other members share no longer turns one round off. Copies stand while a member has a queue.
-[The design](../the-short-path-in-a-move.md) has the figures, and what is still missed.
+[The design](../the-short-path-in-a-move.md) has the figures. No push failed in three runs, and the refill took 23 to 27 s.
+Its p99 was 260 to 290 ms, which is still 1.8 to 5 times that with the node down.
 
 **Cost.** If control stops during a refill, the groups that it has not begun wait for it. Under an overload that lasts, a
 coordinator begins only 16 groups a second.
