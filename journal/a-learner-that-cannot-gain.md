@@ -28,6 +28,7 @@ members in one zone.
 
 So a slow node is replaced only by one that fits as well, in one step from the old move to the new. Otherwise the move goes
 on, since the pushes may let up. The node remembers the group for a day, which keeps rebalancing from bringing it back.
+If it could not copy at all, it [remembers that only while the fault lasts](bugs/cut-off-new-node-stays-empty.md).
 Control stores nothing, and a planner of 0.8.0 ignores the new fields. Three nodes are tried at most: a repository that is
 too busy for all, or that no source can supply, would otherwise be copied to every node of the fleet.
 

@@ -21,8 +21,15 @@ const (
 // pace is what the node knows of the groups that are too busy for it. Only the replica's events use it.
 type pace struct {
 	gains replica.Gains
-	// outpaced says until when each is remembered that the node could not catch up with as it was joining.
-	outpaced map[uint32]time.Time
+	// outpaced has those that the node could not catch up with as it was joining.
+	outpaced map[uint32]outpacing
+}
+
+// outpacing is how long a group is remembered. If a fault kept the node from copying it, that ends with the fault.
+// Control offers a new node one group after another, so a minute behind a firewall would otherwise leave it empty for a day.
+type outpacing struct {
+	until  time.Time
+	barred bool
 }
 
 // lags returns the Lags and the Outpaced of a report.
@@ -31,7 +38,7 @@ func (n *node) lags(r *replica.Replica) ([]*clustermap.Lag, []uint32) {
 	hasJoined := func(group uint32) bool {
 		return slices.ContainsFunc(r.Map.Config(group).GetMembers(), self.Is)
 	}
-	lags, outpaced, added := n.pace.report(n.pace.gains.Lags(r), hasJoined, time.Now())
+	lags, outpaced, added := n.pace.report(n.pace.gains.Lags(r), hasJoined, r.IsBarredFrom, time.Now())
 	if len(added) > 0 {
 		n.log.Warn("cannot catch up with groups that it is joining", "groups", len(added), "repo", added[0].Repo, "entries_behind", added[0].Entries)
 	}
@@ -39,13 +46,12 @@ func (n *node) lags(r *replica.Replica) ([]*clustermap.Lag, []uint32) {
 }
 
 // report takes note of the replica's lags. Added has those of the groups that it did not remember.
-func (p *pace) report(found []replica.Lag, hasJoined func(group uint32) bool, now time.Time) (
+func (p *pace) report(found []replica.Lag, hasJoined, isBarred func(group uint32) bool, now time.Time) (
 	lags []*clustermap.Lag, outpaced []uint32, added []replica.Lag,
 ) {
 	if p.outpaced == nil {
-		p.outpaced = map[uint32]time.Time{}
+		p.outpaced = map[uint32]outpacing{}
 	}
-	maps.DeleteFunc(p.outpaced, func(group uint32, until time.Time) bool { return now.After(until) || hasJoined(group) })
 	holdsUpMove := func(lag replica.Lag) int {
 		if lag.Joining {
 			return 1
@@ -57,12 +63,15 @@ func (p *pace) report(found []replica.Lag, hasJoined func(group uint32) bool, no
 	})
 	for _, lag := range found[:min(len(found), maxLags)] {
 		if lag.Joining && lag.Lasting {
-			if p.outpaced[lag.Group].IsZero() {
+			if _, remembered := p.outpaced[lag.Group]; !remembered && (!lag.Barred || isBarred(lag.Group)) {
 				added = append(added, lag)
 			}
-			p.outpaced[lag.Group] = now.Add(outpacedFor)
+			p.outpaced[lag.Group] = outpacing{now.Add(outpacedFor), lag.Barred}
 		}
 		lags = append(lags, &clustermap.Lag{Group: lag.Group, Repo: lag.Repo, Entries: lag.Entries, Lasting: lag.Lasting})
 	}
+	maps.DeleteFunc(p.outpaced, func(group uint32, o outpacing) bool {
+		return now.After(o.until) || hasJoined(group) || o.barred && !isBarred(group)
+	})
 	return lags, slices.Sorted(maps.Keys(p.outpaced)), added
 }

@@ -31,6 +31,8 @@ type Lag struct {
 	Entries uint64
 	// Joining says that a move is adding the node, and Lasting that it will not catch up as things are.
 	Joining, Lasting bool
+	// Barred says that the node cannot copy the group at all, and so that the lag shows nothing about its speed.
+	Barred bool
 }
 
 // Gains follows whether a replica gains on its repositories. The zero value is ready. Call it only from the replica's events.
@@ -87,6 +89,7 @@ func (g *Gains) Lags(r *Replica) []Lag {
 			lag = other
 		}
 		lag.Joining, lag.Lasting = r.isJoining(lag.Group), other.Lasting || losses >= lastingLosses
+		lag.Barred = g.barred[lag.Group] > 0
 		worst[lag.Group] = lag
 	}
 	for name, last := range g.repos {
@@ -135,13 +138,18 @@ func (g *Gains) lookAtGroups(r *Replica) {
 	if !r.Map.HelpsToMove(r.Self) {
 		return
 	}
-	_, syncDelay := r.Recovery.Cluster.DiskOf(r.Self)
-	isSource := func(m *pb.Member) bool { return m.Node != r.Self && r.Env.UpFor(m.Node) > 0 }
 	for _, group := range r.Map.GroupsOf(r.Self) {
-		if r.isJoining(group) && (syncDelay >= health.HungAfter || !slices.ContainsFunc(r.Map.Config(group).Members, isSource)) {
+		if r.isJoining(group) && r.IsBarredFrom(group) {
 			g.barred[group] = before[group] + 1
 		}
 	}
+}
+
+// IsBarredFrom reports whether the node could copy nothing of a group now, as its disk hangs or it reaches none of the members.
+func (r *Replica) IsBarredFrom(group uint32) bool {
+	_, syncDelay := r.Recovery.Cluster.DiskOf(r.Self)
+	isSource := func(m *pb.Member) bool { return m.Node != r.Self && r.Env.UpFor(m.Node) > 0 }
+	return syncDelay >= health.HungAfter || !slices.ContainsFunc(r.Map.Config(group).GetMembers(), isSource)
 }
 
 func (r *Replica) isJoining(group uint32) bool {

@@ -66,7 +66,11 @@ func (s *scene) lagsOf(node *machine, gains *replica.Gains, d time.Duration) (la
 func TestALearnerThatGetsNoFurtherSaysSo(t *testing.T) {
 	for name, hinder := range map[string]func(*scene){
 		"its pulls are lost": func(*scene) {},
-		"it is cut off":      func(s *scene) { s.cutOff(s.d, s.a); s.cutOff(s.d, s.b); s.cutOff(s.d, s.c) },
+		"it is cut off": func(s *scene) {
+			for _, member := range []*machine{s.a, s.b, s.c} {
+				s.during(2*time.Minute, nil, &s.cuts[s.d.index][member.index], &s.cuts[member.index][s.d.index])
+			}
+		},
 	} {
 		s, gains := newScene(t), &replica.Gains{}
 		s.addLearner()
@@ -77,6 +81,7 @@ func TestALearnerThatGetsNoFurtherSaysSo(t *testing.T) {
 		require.NotEmpty(t, lags, name)
 		require.False(t, lags[0].Lasting, name)
 		require.True(t, lags[len(lags)-1].Lasting && lags[len(lags)-1].Joining, name)
+		require.Equal(t, name == "it is cut off", lags[len(lags)-1].Barred, name)
 		require.True(t, s.isMoving(), name)
 	}
 }
