@@ -37,12 +37,23 @@ func (s *scene) crossedClaimsInAMove() {
 	s.c.start()
 }
 
-func (s *scene) moveFromAHomeWithANewDisk() {
+// emptyTheFirstCandidate gives A, the home, a new disk. It stays the first candidate only while the others are recovering too.
+func (s *scene) emptyTheFirstCandidate() (recovered func()) {
 	s.create(s.a)
 	s.a.process.kill()
 	s.a.disk.erase()
 	s.startWithControl(s.a)
 	s.wait(10 * time.Second)
+	for _, node := range []*machine{s.b, s.c} {
+		node.process.hasRepairs = true
+		node.process.watchTrouble()
+	}
+	s.wait(time.Second)
+	return func() { s.b.process.hasRepairs, s.c.process.hasRepairs = false, false }
+}
+
+func (s *scene) moveFromAHomeWithANewDisk() {
+	defer s.emptyTheFirstCandidate()()
 	s.move(s.b, s.c, s.d)
 	s.tell(s.nodes...)
 	s.requireClaimed(s.b, s.c)

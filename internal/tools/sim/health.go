@@ -73,7 +73,8 @@ func (p *process) report() health.Report {
 		return health.Report{}
 	}
 	monitor := p.measuring.monitor
-	return health.Report{SyncDelay: p.disk.syncDelay(), PeerRoundTrip: monitor.PeerRoundTrip(), Repairing: p.set.Replica.Repairing(), CutOff: monitor.CutOff()}
+	repairing := p.hasRepairs || p.set.Replica.Repairing()
+	return health.Report{SyncDelay: p.disk.syncDelay(), PeerRoundTrip: monitor.PeerRoundTrip(), Repairing: repairing, CutOff: monitor.CutOff()}
 }
 
 // watchTrouble has a node report its trouble as the transport's sweep does, until it has none.
@@ -243,9 +244,9 @@ func (l *loop) Ping(node string) {
 
 func (l *loop) RoundTrip() time.Duration { return l.measuring.monitor.RoundTrip() }
 
-// Backlog is zero, as simulated work never waits for a thread.
 func (l *loop) Disk(node string) uint64 { return l.heardOf[l.named[node].index].GetDisk() }
 
+// Backlog is zero, as simulated work never waits for a thread.
 func (*loop) Backlog(string) time.Duration { return 0 }
 
 // lag delays one link, or all of a machine's.

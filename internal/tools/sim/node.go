@@ -63,6 +63,8 @@ type process struct {
 	skew        time.Duration
 	// working counts its blocking work in progress.
 	working int
+	// hasRepairs has it report many replicas to repair, which would take more repositories than a run has.
+	hasRepairs bool
 	// sluggish delays the start of blocking work.
 	sluggish  time.Duration
 	cluster   *protocol.Map

@@ -46,9 +46,9 @@ func (s *scene) trailingAndCutOff() {
 	s.twoRounds = true
 	s.jam(traffic{to: s.a, kind: runs}, traffic{to: s.a, kind: records}, traffic{to: s.a, kind: kind[*pb.Message_Pulled]()})
 	s.pushAndDelete(50)
-	s.jams, s.runsTake = nil, 200*time.Millisecond
+	s.jams = nil
+	defer s.slowCatchingUp(200 * time.Millisecond)()
 	s.pushBesideACut(3 * time.Second)
-	s.runsTake = 0
 }
 
 func (s *scene) haltedRunAndCutOff() {

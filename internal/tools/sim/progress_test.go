@@ -256,11 +256,7 @@ func (s *scene) slowPages() {
 }
 
 func (s *scene) failedClaimBesideANewHome() {
-	s.create(s.a)
-	s.a.process.kill()
-	s.a.disk.erase()
-	s.startWithControl(s.a)
-	s.wait(10 * time.Second)
+	defer s.emptyTheFirstCandidate()()
 	s.move(s.b, s.c, s.d)
 	config := s.control.config(0)
 	for _, node := range []*machine{s.a, s.b, s.d} {

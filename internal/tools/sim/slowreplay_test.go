@@ -106,6 +106,12 @@ func TestAnEmptyReplicaTakesASnapshotUnlessOnePageOfEntriesIsAll(t *testing.T) {
 	}
 }
 
+// slowCatchingUp has each missed entry take so long, until end is called. They are too large to share a span.
+func (s *scene) slowCatchingUp(each time.Duration) (end func()) {
+	s.runsTake, s.checksHoldBytes = each, 16<<20
+	return func() { s.runsTake, s.checksHoldBytes = 0, 0 }
+}
+
 func TestAPushWaitsForAReplicaThatHasTrailedForLong(t *testing.T) {
 	s := newScene(t)
 	s.create(s.a)
@@ -115,7 +121,8 @@ func TestAPushWaitsForAReplicaThatHasTrailedForLong(t *testing.T) {
 		s.accepted(s.push(s.g1, pushOf(update(refX, nil, tip)), tip))
 		s.accepted(s.push(s.g1, pushOf(update(refX, tip, nil))))
 	}
-	s.jams, s.runsTake = nil, 50*time.Millisecond
+	s.jams = nil
+	s.slowCatchingUp(50 * time.Millisecond)
 	s.b.process.kill()
 	answer := s.pushX(s.g1, nil)
 	s.wait(time.Minute)
@@ -134,7 +141,8 @@ func (s *scene) deathBesideATrailingReplica(dying, staying *machine) {
 	inFlight := s.push(s.g1, pushOf(update(refX, nil, tip)), tip)
 	s.until(func() bool { return staying.disk.copyOf(s.r.name).row.Recorded != nil })
 	dying.process.kill()
-	s.jams, s.runsTake = nil, 200*time.Millisecond
+	s.jams = nil
+	defer s.slowCatchingUp(200 * time.Millisecond)()
 	queued, read := s.push(s.g1, pushOf(update(refX, tip, nil))), errors.New("no answer")
 	s.wait(time.Second)
 	gateway := s.g1.process
@@ -143,6 +151,5 @@ func (s *scene) deathBesideATrailingReplica(dying, staying *machine) {
 	s.accepted(inFlight)
 	require.NoError(s.t, queued.Err)
 	require.NoError(s.t, read)
-	s.runsTake = 0
 	dying.start()
 }
