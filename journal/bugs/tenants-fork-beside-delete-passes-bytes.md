@@ -13,5 +13,6 @@ To claim the parent's size outright would have refused a fork that adds nothing.
 
 **Cost.** An undelete and a transfer ask the nodes twice for what they add. A gateway's first fork for a tenant with `--max-bytes` waits for a count. Close to the limit, a write that follows a delete can wait up to 10 s for the forks in flight.
 A fork through another gateway is one of that gateway's writes in flight, which [may pass a limit](../../docs/tenants.md#by-how-much-a-limit-can-be-passed). It then counts with all that it shares.
+Freed room is held only for the writes that were in flight when a count found it so. [To pass it on](tenants-forks-multiply-phantom-bytes.md) kept a tenant's pushes waiting.
 
 **Test.** `TestADeleteMakesNoRoomThatAnUndeleteInFlightTakesBack` in `internal/gateway/tenancy`.

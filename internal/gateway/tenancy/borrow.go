@@ -12,9 +12,13 @@ import (
 )
 
 // loan is one borrower's part in an account.
-type loan struct {
-	// freed is what counts have found freed since it began. The account has it as unseen.
-	freed uint64
+type loan struct{ holds []*hold }
+
+// hold is what one count has found freed. The account has it as unseen, once, however many borrowers may take it back.
+type hold struct {
+	bytes uint64
+	// borrowers are those that were in flight at that count, and still are.
+	borrowers int
 }
 
 // Borrow is for a write to a repository that is about to read what it will share. The caller must call end once the write is over.
@@ -47,7 +51,12 @@ func (l *Limits) Borrow(ctx context.Context, repo string) (end func(), _ error) 
 		defer r.mu.Unlock()
 		for i, a := range accounts {
 			a.loans = slices.DeleteFunc(a.loans, func(other *loan) bool { return other == &loans[i] })
-			a.ended.Bytes, a.loanEnded = a.ended.Bytes+loans[i].freed, true
+			for _, h := range loans[i].holds {
+				if h.borrowers--; h.borrowers == 0 {
+					a.release(h)
+				}
+			}
+			a.loanEnded = true
 			a.signalEnd()
 		}
 	}, nil
@@ -55,10 +64,20 @@ func (l *Limits) Borrow(ctx context.Context, repo string) (end func(), _ error) 
 
 // holdFreed takes the bytes that a count has found freed.
 func (a *account) holdFreed(freed uint64) {
+	if freed == 0 || len(a.loans) == 0 && !a.loanEnded { // The count may have missed the write of one that has ended.
+		return
+	}
+	h := &hold{freed, len(a.loans)}
+	a.unseen.Bytes += freed
 	for _, l := range a.loans {
-		l.freed, a.unseen.Bytes = l.freed+freed, a.unseen.Bytes+freed
+		l.holds = append(l.holds, h)
 	}
-	if a.loanEnded { // The count may have missed its write.
-		a.unseen.Bytes, a.ended.Bytes = a.unseen.Bytes+freed, a.ended.Bytes+freed
+	if h.borrowers == 0 {
+		a.release(h)
 	}
+}
+
+// release leaves it to the next count to say whether a hold's borrowers have taken its bytes back.
+func (a *account) release(h *hold) {
+	a.ended.Bytes, a.released = a.ended.Bytes+h.bytes, a.released+h.bytes
 }

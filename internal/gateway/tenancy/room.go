@@ -78,6 +78,9 @@ type account struct {
 	// loans are those in flight. LoanEnded says that one has ended since the last count began.
 	loans     []*loan
 	loanEnded bool
+	// released is the part of ended's bytes that were holds. A count that lacks those has not found them freed a second time,
+	// or they would pass from loan to loan for as long as the tenant keeps forking.
+	released uint64
 	// nextEnd is closed when a claim ends. It is nil while no write waits for that.
 	nextEnd chan struct{}
 }
@@ -344,9 +347,10 @@ func (l *Limits) count(ctx context.Context) {
 	r.mu.Lock()
 	accounts, done := slices.Collect(maps.Keys(r.wanted)), r.next
 	r.wanted, r.next = map[*account]bool{}, make(chan struct{})
-	prefixes, ended := make([]string, len(accounts)), make([]Amount, len(accounts))
+	prefixes, ended, released := make([]string, len(accounts)), make([]Amount, len(accounts)), make([]uint64, len(accounts))
 	for i, a := range accounts {
-		prefixes[i], ended[i], a.loanEnded = a.prefix, a.ended, false
+		prefixes[i], ended[i], released[i] = a.prefix, a.ended, a.released
+		a.released, a.loanEnded = 0, false
 	}
 	r.mu.Unlock()
 	defer close(done)
@@ -363,6 +367,7 @@ func (l *Limits) count(ctx context.Context) {
 		}
 		a.counted, a.countedAt, a.whole = counted, began, whole
 		a.unseen, a.ended = a.unseen.minus(ended[i]), a.ended.minus(ended[i])
-		a.holdFreed(known.Bytes - min(known.Bytes, counted.Bytes))
+		had := known.Bytes - released[i]
+		a.holdFreed(had - min(had, counted.Bytes))
 	}
 }

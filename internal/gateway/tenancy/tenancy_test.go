@@ -168,6 +168,38 @@ func TestADeleteMakesNoRoomThatAnUndeleteInFlightTakesBack(t *testing.T) {
 	}
 }
 
+// Some fork is in flight at every count, and each takes a second.
+func TestADeleteMakesRoomForATenantThatForksAllTheTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, types.TenantLimits{Prefix: "a/", MaxBytes: 1000})
+		c.bytes.Store(900)
+		ctx, stop := context.WithCancel(t.Context())
+		var forking sync.WaitGroup
+		defer forking.Wait()
+		defer stop()
+		for range 3 {
+			forking.Go(func() {
+				for ctx.Err() == nil {
+					if end, err := c.gateways[0].Borrow(ctx, "a/b~fork"); err == nil {
+						time.Sleep(time.Second)
+						end()
+					}
+				}
+			})
+			time.Sleep(time.Second / 3)
+		}
+		c.bytes.Store(0)
+		for range 10 {
+			began := time.Now()
+			claim, err := c.gateways[0].Take(t.Context(), "a/c", Amount{Bytes: 800})
+			require.NoError(t, err)
+			require.Less(t, time.Since(began), 2*time.Second, "it waits only for the forks that were in flight")
+			claim.End(false)
+			time.Sleep(time.Second)
+		}
+	})
+}
+
 func TestACountWaitsWhileTheGroupsAreDoubled(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1, types.TenantLimits{Prefix: "a/", MaxRepos: 1})
