@@ -134,6 +134,14 @@ groups:
         annotations:
           summary: Events left history before a post-receive webhook took them. The node's log names the repository.
 
+      # A gateway tries a sweep that could not begin again within the hour. A family that is passed over counts only once a day.
+      - alert: QuorateLFSNotSwept
+        expr: increase(quorate_lfs_sweep_failures_total[90m]) > 0
+        for: 4h
+        labels: {severity: ticket}
+        annotations:
+          summary: Sweeps of Git LFS keep failing, as after every gateway's machine has restarted. The gateway's log says what to do.
+
       - alert: QuorateCertificateExpiring
         expr: quorate_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         for: 5m

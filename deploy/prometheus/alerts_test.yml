@@ -260,6 +260,20 @@ tests:
             exp_annotations:
               summary: Events left history before a post-receive webhook took them. The node's log names the repository.
 
+  - name: sweeps that fail every hour, and one that passes over a family
+    interval: 5m
+    input_series:
+      - {series: 'quorate_lfs_sweep_failures_total{instance="stopped"}', values: 0x11 1x11 2x11 3x11 4x11 5x11 6x11}
+      - {series: 'quorate_lfs_sweep_failures_total{instance="once"}', values: 0x11 1x71}
+    alert_rule_test:
+      - {eval_time: 2h, alertname: QuorateLFSNotSwept, exp_alerts: []}
+      - eval_time: 6h
+        alertname: QuorateLFSNotSwept
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: stopped}
+            exp_annotations:
+              summary: Sweeps of Git LFS keep failing, as after every gateway's machine has restarted. The gateway's log says what to do.
+
   - name: a follower's link is cut
     interval: 1m
     input_series:

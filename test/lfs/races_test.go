@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -245,6 +246,33 @@ func TestACopyOfWholeDisksDeletesNothingWhileTheOriginalIsStopped(t *testing.T) 
 	requireStored(t, c, "the original needs this")
 	require.NotZero(t, erase.Code)
 	require.Contains(t, erase.Stdout, filepath.Join("@store", "runs"))
+}
+
+func TestAfterEveryGatewayHasRebootedAnEraseSaysWhatToDo(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, "--gateways=1")
+	work := c.NewRepo("app")
+	c.LFS(c.Token, 0, "app").Upload("leaked")
+	work.Commit("first")
+	work.Commit("leak", "key.bin", harness.LFSPointer("leaked"))
+	work.Git("push", "origin", "main")
+	work.Git("push", "--force", "origin", "main^:main")
+	awaitNames(t, c, 1)
+	c.Kill("gateway1")
+	reboot(t, c, "gateway1")
+	c.Up()
+	erase := []string{"repo", "erase", "app", work.ID("main:key.bin").String(), "--yes"}
+	refused := c.Try(erase...)
+	require.Equal(t, 1, refused.Code)
+	step := regexp.MustCompile(`machine has restarted.*delete (\S+) and run erase again`).FindStringSubmatch(refused.Stdout)
+	require.NotNil(t, step, refused.Stdout)
+	c.LFS(token(c, "ann", "admin", "app*"), 0, "app").Call("GET "+types.LFSStoredCall, "", types.TransferHeader, "1").
+		Is(http.StatusOK, "ask an admin of * to run this erase")
+	requireStored(t, c, "leaked")
+
+	require.NoError(t, os.RemoveAll(step[1]))
+	c.Quorate(erase...)
+	requireStored(t, c)
 }
 
 func TestGatewaysThatRebootOneAtATimeGoOnDeleting(t *testing.T) {

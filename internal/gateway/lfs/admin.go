@@ -109,12 +109,12 @@ func (s *Service) listStored(c *Call) error {
 	if err = cmp.Or(err, s.Store.checkNotAnother(c.Ctx, store)); err == nil && len(contents) > 0 {
 		err = s.requireFamily(c)
 	}
-	if err == nil && len(contents) > 0 && !c.isOperator() {
-		return s.tellOfStored(c, store, contents)
-	}
 	var warning string // A person is about to be told to delete these.
 	if err == nil && len(contents) > 0 {
 		warning, err = s.Store.warnOfSharing(c.Ctx, store)
+	}
+	if err == nil && len(contents) > 0 && !c.isOperator() {
+		return s.tellOfStored(c, store, contents, warning != "")
 	}
 	for _, stored := range contents {
 		all = append(all, types.LFSStored{ID: idAt(stored.Key), Location: stored.Location + warning})
@@ -128,7 +128,12 @@ func idAt(key string) string {
 }
 
 // tellOfStored is listStored for a customer. It names the files that were uploaded to its repository, and sums up the rest that is spare.
-func (s *Service) tellOfStored(c *Call, store bucket.Files, contents []bucket.Content) error {
+// Kept says that no erase deletes a file until the operator has acted.
+func (s *Service) tellOfStored(c *Call, store bucket.Files, contents []bucket.Content, kept bool) error {
+	place := " in the cluster's store"
+	if kept {
+		place += " (kept for now: ask an admin of " + auth.Everything + " to run this erase)"
+	}
 	found, err := s.takeCensus(c.Ctx, store, protocol.FamilyOf(c.lastStored()))
 	if err != nil {
 		return err
@@ -149,7 +154,7 @@ func (s *Service) tellOfStored(c *Call, store bucket.Files, contents []bucket.Co
 	all, others := []types.LFSStored{}, false
 	for _, stored := range contents {
 		if _, spare := found.spare[stored.Key]; own[stored.Key] {
-			all = append(all, types.LFSStored{ID: idAt(stored.Key), Location: "the file " + idAt(stored.Key) + " in the cluster's store"})
+			all = append(all, types.LFSStored{ID: idAt(stored.Key), Location: "the file " + idAt(stored.Key) + place})
 		} else if spare || stored.Location != store.Location(stored.Key) { // No census covers old versions and unfinished uploads.
 			others = true
 		}

@@ -135,8 +135,9 @@ func (s *Store) checkNoCopy(ctx context.Context, store bucket.Files) error {
 func (s *Store) warnOfSharing(ctx context.Context, store bucket.Files) (string, error) {
 	others, err := s.others(ctx, store)
 	names, strangers, failure := s.listRuns(ctx, store)
-	if len(strangers) > 0 || len(names) > 0 && !s.presentSeat().confirmed {
-		return " (which a copy of this cluster may need: see " + store.Location(s.runFolder()) + ")", nil
+	if unconfirmed := len(names) > 0 && !s.presentSeat().confirmed; unconfirmed || len(strangers) > 0 {
+		why := copyError{store.Location(s.runFolder()), len(strangers) == 0}
+		return " (kept because " + why.Error() + " and run erase again)", nil
 	} else if len(others) > 0 {
 		return " (which another cluster on this store may need)", nil
 	}
