@@ -8,45 +8,29 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 
 ### Open
 
-- [Gaps that the fixes of level 14 leave](bugs/gaps-left-by-the-fixes-of-level-14.md)
-- [Some late writes can still apply](bugs/late-writes-that-still-apply.md)
-- [A busy repository's replica catches up so slowly that a second fault fails pushes](bugs/hot-second-fault-fails-pushes.md)
 - [A cached clone that is damaged is served again and again](bugs/disks-damaged-cached-clone-is-served.md)
-- [A drain never ends if its target cannot catch up with a busy repository](bugs/hot-drain-never-ends.md)
 - [A folder's log names a commit that only respelled an old mode](bugs/clients-respelled-mode-counts-as-change.md)
 - [A fork keeps a prune from freeing a full node](bugs/disks-fork-stops-prune-on-full-node.md)
-- [A move waits for ever for a source whose disk hangs](bugs/core-hung-source-stops-move.md)
-- [A post-receive script's token reads the next repository of the same name](bugs/hooks-token-outlasts-purge.md)
-- [A purge whose token is revoked meanwhile is told that its outcome is unknown](bugs/revoked-purge-is-told-unknown.md)
 - [A push is refused for room that cached clones take](bugs/known-cached-clones-fill-disks.md)
 - [A refill copies the history once for each fork if their parent's name is used again](bugs/core-refill-multiplies-orphaned-forks.md)
-- [A refill fails pushes at a load that two nodes had served](bugs/refill-refuses-what-two-nodes-serve.md)
 - [A refill on few processors is slow, and delays pushes](bugs/zone-empty-restart.md)
-- [A repair waits for a source that is known to be down, and pushes fail meanwhile](bugs/record-repair-waits-for-silent-peer.md)
-- [A repository that is purged and made anew takes an erased secret again](bugs/late-purge-forgets-erased.md)
 - [A repository that is renamed between two pages of a listing can be in neither, or in both](bugs/listing-pages-miss-renamed.md)
-- [A restarted node can wait for a member that was known to be dead](bugs/restart-waits-for-known-dead-member.md)
-- [A slow learner holds a busy repository's pushes](bugs/hot-drain-holds-pushes.md)
 - [A tenant's cpu_seconds has a little of the operator's work, and lacks some of its own](bugs/processor-time-is-inexact.md)
-- [A write on which every replica abstains holds up its repository](bugs/unjudgeable-push-holds-its-repository.md)
-- [A writer who knows a hidden LFS file's id can download it](bugs/lfs-writer-publishes-hidden-file.md)
-- [After a reopening, a survivor can publish an entry that is then discarded](bugs/publish-races-a-reopening.md)
+- [A write can still apply just after its token's revocation has returned](bugs/late-writes-that-still-apply.md)
 - [After the loss of a state folder, a sound majority waits for a dead member](bugs/lost-state-folder-forgets-an-absence.md)
-- [An `erase` on a copy of whole disks can delete the original's LFS files](bugs/lfs-copy-of-disks-erases-real-files.md)
 - [An overload can refuse the wrong requests](bugs/floods-refuse-quiet-requests.md)
 - [Clients of a closed group are told to try again later](bugs/closed-group-says-try-again.md)
 - [Clones and large pushes fail after a firewall has forgotten a gateway's connections](bugs/core-forgotten-connections-stop-clones.md)
 - [Missed tags take the room that a prune needs](bugs/disks-missed-tags-take-room-of-prune.md)
 - [One old fork makes the other forks of a purged parent each keep a copy](bugs/record-old-fork-multiplies-purged-parent.md)
 - [Positions fall if a clock is behind a restore that nothing remembers](bugs/wrong-clock-lets-positions-fall.md)
-- [Replicas fall silent together while their databases compact](bugs/refill-compaction-silences-node.md)
 - [Status forgets the repositories that lost every copy](bugs/status-forgets-lost-repositories.md)
 - [The forks of a purged fork each keep a copy of its history](bugs/core-purged-middle-fork-multiplies-history.md)
 - [The packs of refused pushes fill the disks](bugs/limits-refused-packs-fill-disks.md)
 - [The status page miscounts pushes and fetches](bugs/status-page-miscounts-traffic.md)
-- [The throttle delays pushes, and takes just as many](bugs/hot-throttle-only-delays.md)
-- [With every queue full, a node can still pass the least budget](bugs/node-can-pass-least-budget.md)
-- [`erase` does not delete the LFS file of a pointer with `ext-` lines](bugs/lfs-erase-leaves-file-of-extended-pointer.md)
+- [What was erased from a repository is refused to the next owner of its name](bugs/erased-ids-bind-the-next-owner.md)
+- [`backup` exits 0 for a pointer whose file of Git LFS was never uploaded](bugs/backup-passes-pointer-never-uploaded.md)
+- [`backup` exits 0 for a wrong cluster that is not empty](bugs/backup-of-wrong-cluster-exits-0.md)
 - [`verify` of a fork believes the reachability index of a shared pack](bugs/known-fork-verify-believes-index.md)
 
 ### Fixed
@@ -64,6 +48,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [`drain` and `remove` retired a node that kept the only copy of a push](bugs/drain-remove-ignore-leftovers.md)
 - [`erase` and `prune` could not finish in a blocked or read-only repository](bugs/tenants-erase-fails-while-blocked.md)
 - [`erase` at a follower of a prefix reported on the primary's replicas](bugs/regions-cache-erase-checks-primary.md)
+- [`erase` did not delete the LFS file of a pointer with `ext-` lines](bugs/lfs-erase-leaves-file-of-extended-pointer.md)
 - [`Expect: 100-continue` ended a follower's gateway](bugs/review-follower-dies-of-100-continue.md)
 - [`export` called the only copy of the latest pushes behind](bugs/export-judged-by-other-history.md)
 - [`export` failed on a read-only disk, and tidied a writable one](bugs/storage-export-needs-writable-disk.md)
@@ -106,6 +91,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A backup without lent.json deleted a purged fork's base](bugs/operator-paused-run-loses-fork.md)
 - [A batch offered a file that the store had lost](bugs/clients-lfs-batch-vouches-for-lost-file.md)
 - [A bundle whose chains of deltas pass `max_delta_depth` cannot be restored](bugs/restore-over-max-delta-depth.md)
+- [A busy repository's replica caught up so slowly that a second fault failed pushes](bugs/hot-second-fault-fails-pushes.md)
 - [A clone in progress kept a secret through an erase](bugs/secret-outlives-erase.md)
 - [A clone of over 650,000 objects could not be made without Git](bugs/large-clone-needs-git.md)
 - [A clone over SSH got its whole pack and then failed](bugs/ssh-clone-fails-after-its-pack.md)
@@ -152,6 +138,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A doubling refused requests with every node up](bugs/core-k18-doubling-refuses-requests.md)
 - [A doubling told the feed's readers of a reopening](bugs/core2-doubling-fakes-a-reopening.md)
 - [A drain did not end if a node had lost only its link to control](bugs/core-home-cut-from-control.md)
+- [A drain never ended if its target could not catch up with a busy repository](bugs/hot-drain-never-ends.md)
 - [A failback forgets which commits landings left out](bugs/failback-forgets-skips.md)
 - [A failback made a backup take a lost repository for a deleted one](bugs/regions6-unfinalized-tombstone-marks-backup-deleted.md)
 - [A failback made the backup destroy the states that followed a lost prune](bugs/regions5-failback-destroys-backup-states.md)
@@ -203,6 +190,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A forge's yes of over 16 KiB gave 503 for good](bugs/forge-long-answer-is-503.md)
 - [A fork of a parent with a damaged index never got its third copy](bugs/storage-fork-of-damaged-parent-stays-stale.md)
 - [A fork of very many references stopped its nodes](bugs/forge-big-fork-livelock.md)
+- [A fork or an undelete that raced a delete could pass its tenant's limit of bytes](bugs/tenants-fork-beside-delete-passes-bytes.md)
 - [A fork sent every version of a large file whole](bugs/fork-sends-big-file-whole.md)
 - [A fork with a later file of Git LFS could not be restored](bugs/operator-fork-with-lfs-cannot-be-restored.md)
 - [A fork's admin listed and downloaded its parent's hidden LFS files](bugs/tenants-fork-lists-hidden-lfs-files.md)
@@ -222,6 +210,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A gateway kept an outdated list of older commits, and a valid push was refused on every try](bugs/clients-stale-haves.md)
 - [A gateway kept the LFS folder that it had first opened](bugs/disks-lfs-folder-mounted-again-is-not-used.md)
 - [A gateway served a stale read of what it had itself blocked](bugs/gateway-serves-withdrawn-stale-read.md)
+- [A gateway that died while a region copied a repository again could leave it purged](bugs/regions-recopy-dies-between-purge-and-create.md)
 - [A gateway that had missed a doubling needed control](bugs/core-gateway-missed-doubling.md)
 - [A gateway that had only a cluster's first map could miss a revocation](bugs/first-map-has-no-voters.md)
 - [A gateway that was cut off honoured revoked tokens](bugs/cut-off-gateway-honours-revoked.md)
@@ -283,14 +272,18 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A message that was overtaken hid a holder's last write from the gateway](bugs/overtaken-watermark-hides-write.md)
 - [A move made a voter of a disk that control knew to be old](bugs/unconfirmed-disk-becomes-a-voter.md)
 - [A move to a disk that was too small was retried without end](bugs/move-retries-small-disk.md)
+- [A move waited for ever for a source whose disk hung](bugs/core-hung-source-stops-move.md)
 - [A name that never crossed began again at position 1](bugs/regions-positions-restart-after-switch.md)
 - [A narrower token made its maker the admin of any of its repositories](bugs/tenants-narrower-token-lifts-rules.md)
 - [A nearly full disk stopped the prune of a fork that would have freed it](bugs/storage-full-disk-stops-fork-erase.md)
+- [A new disk could record a rival of a committed entry, which then replaced it](bugs/new-disk-confirms-a-rival-entry.md)
 - [A new follower removed a running one with the same URLs](bugs/regions-second-follower-removes-first.md)
 - [A node coordinated a group in which its disk did not vote](bugs/node-leads-from-another-disk.md)
 - [A node never left a group whose members answered slowly](bugs/slow-members-stall-a-leave.md)
 - [A node that crashes just after its move has ended waits for a long-dead member](bugs/restart-after-move-beside-dead-node.md)
 - [A node that lagged during a family's restore kept its objects twice](bugs/lagging-node-keeps-two-copies.md)
+- [A node that was cut off for a minute as it joined stayed empty for a day](bugs/cut-off-new-node-stays-empty.md)
+- [A node that was only busy was marked as having a slow network](bugs/busy-node-is-marked-slow.md)
 - [A node whose state disk hung was called healthy](bugs/core2-stalled-state-disk-stops-moves.md)
 - [A node with a few inodes left died as it started](bugs/no-inodes-start-dies.md)
 - [A node wrote in a folder of a newer format before it refused it](bugs/repair3-map-copy-in-newer-folder.md)
@@ -311,6 +304,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A planned switch went ahead to a follower whose groups were closed](bugs/backup7-planned-switch-to-closed-groups.md)
 - [A position fell across a planned switch](bugs/regions-k1-position-falls.md)
 - [A post-receive run that waited through a transfer sent the new owner's pushes to the old owner](bugs/hooks-waiting-run-shows-old-owner-new-pushes.md)
+- [A post-receive script's token read the next repository of the same name](bugs/hooks-token-outlasts-purge.md)
 - [A pre-receive webhook's second page skipped commits, so a secret got in](bugs/inspection-page-skips-secret.md)
 - [A prefix follower told Git LFS that other repositories did not exist](bugs/regions-cache-has-no-lfs.md)
 - [A primary served nothing from seven seconds after a repeated `regions remove`](bugs/last15-primary-hangs-after-repeated-remove.md)
@@ -344,6 +338,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A purge that was refused could have given up a push's objects](bugs/failed-purge-gives-up-objects.md)
 - [A purged repository returns in silence if an earlier release marked it](bugs/old-mark-revives-purged.md)
 - [A purged repository's push ran the scripts of an older one that took its name](bugs/hooks-purged-push-runs-in-another-repository.md)
+- [A purged repository's push ran the scripts of an undeleted one that took its name](bugs/hooks-purged-push-runs-in-undeleted-repository.md)
 - [A push and a delete that had been settled applied again when a cut healed](bugs/core-settled-push-applies-after-cut.md)
 - [A push just before a forced restore left the repository blocked](bugs/forced-restore-beside-push-stays-blocked.md)
 - [A push of many references got no post-receive script](bugs/hooks-many-refs-skip-post-receive.md)
@@ -367,6 +362,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A reader of the cluster's feed kept undone pushes until the repository's next event](bugs/feed-silent-about-reopening.md)
 - [A rebuilt catalog hid deleted repositories that had been renamed](bugs/operator-rebuilt-catalog-forgets-deleted-names.md)
 - [A recovery that control has forgotten never ends](bugs/forgotten-recovery-never-ends.md)
+- [A refill failed pushes at a load that two nodes had served](bugs/refill-refuses-what-two-nodes-serve.md)
 - [A refill of a pack of 274 KB wrote 8 GB of scratch files](bugs/packs3-refill-writes-gigabytes-for-small-pack.md)
 - [A refilled node vouched for rights that it had lost](bugs/record11-refilled-node-brings-revoked-token-back.md)
 - [A refusal named whatever step had run out of time](bugs/refusals-named-a-chance-cause.md)
@@ -386,6 +382,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A reopening after a forgotten one hid lost pushes from the backup](bugs/second-reopening-hides-loss-from-backup.md)
 - [A reopening freed a former name, and status said that all was well](bugs/tenants-lost-former-name-unreported.md)
 - [A repair dropped the commits that only the history kept](bugs/storage-repair-forgets-history.md)
+- [A repair waited for a source that was known to be down, and pushes failed meanwhile](bugs/record-repair-waits-for-silent-peer.md)
 - [A repaired replica abstained on keyed writes for 30 hours](bugs/core6-repaired-replica-refuses-keys.md)
 - [A repeated `regions remove` stopped the other cluster, and took the lead with no reset](bugs/last13-repeated-remove-stops-the-other-cluster.md)
 - [A replace reference hid a commit from a check](bugs/hooks-replace-ref-blinds-scripts.md)
@@ -400,6 +397,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A repository that was created just before a handover got no reset](bugs/recorded-creation-misses-its-reset.md)
 - [A repository that was deleted during its first save failed every later run](bugs/operator-half-saved-then-deleted.md)
 - [A repository that was deleted twice lost its backup at once](bugs/operator-keep-deleted-counts-from-first-delete.md)
+- [A repository that was purged and made anew took an erased secret again](bugs/late-purge-forgets-erased.md)
 - [A repository that was renamed during a backup was restored by neither prefix](bugs/operator-prefix-restore-omits-renamed.md)
 - [A repository with more tips than one fetch request holds is never backed up](bugs/backup-over-fetch-request-limit.md)
 - [A repository's first .mailmap could take a day to show](bugs/first-mailmap-stays-unseen.md)
@@ -412,6 +410,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A restart waited for a member that had died silently seconds before](bugs/core-silent-death-unnoticed.md)
 - [A restart while control was away lost tenants' usage](bugs/record-restart-without-control-loses-usage.md)
 - [A restarted --follow checked no file for up to a day](bugs/operator-restarted-follow-checks-nothing.md)
+- [A restarted node could wait for a member that was known to be dead](bugs/restart-waits-for-known-dead-member.md)
 - [A restarted node stays out of a group for long after a slow network has recovered](bugs/lost-question-waits-for-round-trips.md)
 - [A restarted node waited for a disk that `status` did not name](bugs/wait-that-status-does-not-name.md)
 - [A restarted node waited for ever for a peer whose disk hung](bugs/hung-disk-blocks-restart.md)
@@ -463,6 +462,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A revocation that most nodes missed was lost along with control and the gateways' state](bugs/revocation-on-too-few-nodes.md)
 - [A revoked admin token could end a recovery of control](bugs/revoked-token-ends-recovery.md)
 - [A revoked token worked again after one machine was put back beside drained nodes](bugs/core11-revoked-token-returns-beside-drained-nodes.md)
+- [A revoked token's purge could make replicas give up objects, and was then answered wrongly](bugs/revoked-purge-is-told-unknown.md)
 - [A rewrite of many branches hung, and held up `main`](bugs/forge-history-rewrite-hangs.md)
 - [A rolling restart refused a large push](bugs/core2-large-push-two-restarts.md)
 - [A row with no entry crashed the members of a moving group](bugs/empty-row-crashes-a-move.md)
@@ -482,6 +482,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A shallow clone's fetch from a fork had the node list every object](bugs/shallow-fetch-lists-all-objects.md)
 - [A signed commit on one that had landed put that one on the branch twice](bugs/signed-lands-twice.md)
 - [A slow control could found an etcd of its own](bugs/founder-starts-on-an-old-token.md)
+- [A slow learner held a busy repository's pushes](bugs/hot-drain-holds-pushes.md)
 - [A slow replica made a fetch fail with `not our ref`](bugs/slow-replica-makes-want-unknown.md)
 - [A small commit with no length was always told `busy`](bugs/review-chunked-commit-always-busy.md)
 - [A snapshot from before the first follower made two healthy primaries](bugs/rivals-early-snapshot-makes-two-primaries.md)
@@ -498,6 +499,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A stopping gateway does not wait for a client that is busy](bugs/stop-cuts-conversations.md)
 - [A stopping gateway failed every call on a kept HTTP connection](bugs/clients-stopping-gateway-fails-kept-http.md)
 - [A stopping gateway failed every command on a shared SSH connection](bugs/clients-stopping-gateway-fails-shared-ssh.md)
+- [A stopping gateway forgot a push when it closed that push's connection](bugs/stop-forgets-push-of-shared-connection.md)
 - [A stopping gateway waited for a push, and failed it by refusing its webhook's reads](bugs/stop-refuses-inspection.md)
 - [A strict landing dropped a change that differed only in white space](bugs/forge-strict-landing-drops-change.md)
 - [A sweep deleted a file that `repo restore` could still lead to](bugs/tenants-sweep-deletes-file-within-history.md)
@@ -508,6 +510,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A switch in one of two clusters that have removed each other stops the other](bugs/last15-switch-stops-the-separate-cluster.md)
 - [A switch to a region that runs 5331d214 made needless unsent forks](bugs/regions5-planned-switch-in-upgrade-makes-unsent-fork.md)
 - [A switch to a region whose clock was behind dropped owed calls](bugs/geo10-slow-clock-drops-owed-calls.md)
+- [A tenant that kept forking had its pushes held, though it was nearly empty](bugs/tenants-forks-multiply-phantom-bytes.md)
 - [A tenant with room was told that it was full](bugs/record-transfer-counts-twice.md)
 - [A tenant's count left out acknowledged writes](bugs/record-tenant-count-misses-writes.md)
 - [A test of a long branch's delete failed once in 64 runs](bugs/test-of-a-long-delete-fails-on-a-boundary.md)
@@ -522,8 +525,11 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A webhook's token read a blocked repository](bugs/rights-inspection-reads-blocked.md)
 - [A webhook's yes counted for a repository that was made again](bugs/approval-outlives-generation.md)
 - [A write that a reopening overtook was told a position of the next lineage](bugs/write-across-reopening-gets-wrong-position.md)
+- [A write that the replicas could not decide held up its repository](bugs/unjudgeable-push-holds-its-repository.md)
+- [A write that was held up between regions repeated what its client had undone](bugs/late-write-between-regions.md)
 - [A write to control that timed out was answered as refused](bugs/control-write-refused-but-sent.md)
 - [A writer blinded a script by pushing 5,001 branches](bugs/known-many-branches-blind-hook-scripts.md)
+- [A writer who knew a hidden LFS file's id could download it](bugs/lfs-writer-publishes-hidden-file.md)
 - [A wrong `nodes trust` lost pushes in silence](bugs/core-k4-trust-old-disk.md)
 - [A wrong clock made a wrong `nodes trust` lose a push with no copy](bugs/record10-fast-clock-trust-loses-silently.md)
 - [A wrong size in a large pack hid a rename from a blame](bugs/wrong-size-hides-a-rename.md)
@@ -559,6 +565,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [After a rebase, a post-receive script got wrong ranges](bugs/hooks-rebase-gives-post-receive-wrong-range.md)
 - [After a rename back to its first name, a repository's deploy left removed files in place](bugs/hooks-rename-back-loses-deploys-index.md)
 - [After a reopening, `repo restore --position` went back past a failback](bugs/position-crosses-jump-after-reopening.md)
+- [After a reopening, a survivor could publish an entry that was then discarded](bugs/publish-races-a-reopening.md)
 - [After a reopening, three sound nodes refused for 49 s after a power cut](bugs/restart-is-quadratic-after-disk-replacement.md)
 - [After a restart, the hook server refused every push](bugs/hooks-restart-refuses-all-pushes.md)
 - [After a restore in slices, sound commits were too old to land](bugs/sliced-restore-refuses-landings.md)
@@ -570,10 +577,12 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [After an upgrade, a restore to an expired time pushes a purged predecessor's contents](bugs/expired-time-takes-old-generation.md)
 - [After any reopening, a returning node left its groups without asking their members](bugs/record5-old-reopening-hides-lost-push.md)
 - [After control went back to before a finished recovery, no group moved again](bugs/record5-put-back-control-stops-all-moves.md)
+- [After every gateway had rebooted, nothing told the operator how to get LFS files deleted again](bugs/lfs-erase-after-reboot-gives-no-step.md)
 - [After one reopening, every old disk was set aside for good](bugs/core2-second-reopening-starts-empty.md)
 - [After two switches of regions, a backup let the pushes expire that the first had lost](bugs/backup-second-switch-hides-first.md)
 - [All replicas stayed stale after one with a longer history was overruled](bugs/stale-for-good-after-overruling.md)
 - [Among merge bases of one date, `compare` chose another than Git](bugs/merge-base-among-equal-dates.md)
+- [An `erase` on a copy of whole disks deleted the original's LFS files](bugs/lfs-copy-of-disks-erases-real-files.md)
 - [An admin of a prefix hid a branch, and rewound it past the operator's script](bugs/hooks-customer-hides-branch-from-scripts.md)
 - [An advertisement named commits that had been forced off a second time](bugs/forge-k28-same-commits-forced-off-twice.md)
 - [An amended copy of a commit had its landing acknowledged and dropped](bugs/forge-amended-copy-swallows-landing.md)
@@ -624,6 +633,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [An outage of a follower's control stopped its reads](bugs/regions-control-outage-stops-reads.md)
 - [An overload changes coordinators with no fault](bugs/overload-changes-coordinators.md)
 - [An overload went on under a load that the cluster could serve](bugs/overload-outlasts-its-load.md)
+- [An SSH connection that was held back kept its memory for ten minutes after its client had gone](bugs/held-back-ssh-connection-keeps-its-memory.md)
 - [An undelete forgot idempotency keys](bugs/undelete-forgets-keys.md)
 - [An update with `from` that brought no objects was refused for the quota](bugs/clients7-from-without-objects-over-quota.md)
 - [An upgrade announced a reopening that had not happened](bugs/upgrade-announces-false-reopening.md)
@@ -679,6 +689,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [Finalizing took point-in-time restores from a region that had once been promoted](bugs/copy3-finalize-resets-repositories.md)
 - [Forks that were made at once could get a hidden LFS file](bugs/lfs-forks-at-once-get-hidden-files.md)
 - [Forks were saved whole once their purged parent's name was used again](bugs/operator-forks-saved-whole-after-name-reuse.md)
+- [Gaps that the fixes of level 14 left](bugs/gaps-left-by-the-fixes-of-level-14.md)
 - [Git can take a node a quarter past its memory budget](bugs/git-passes-a-full-budget.md)
 - [Git LFS failed over HTTPS, and sent the user's token in clear](bugs/user-lfs-fails-over-https.md)
 - [Git LFS with the cluster's token went to the forge's public repository of that name](bugs/backup11-lfs-goes-to-public-names-server.md)
@@ -765,6 +776,8 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [Removing a node ended the wait for it](bugs/core-remove-ends-the-wait.md)
 - [Reopening a follower silenced the primary's webhook](bugs/regions-follower-reopening-mutes-webhook.md)
 - [Replacing a region's authority cut the regions apart at a later restart](bugs/regions5-new-authority-cuts-regions-later.md)
+- [Replicas fell silent together while their databases compacted](bugs/refill-compaction-silences-node.md)
+- [Replicas held pushes for a second as they completed a thin pack together](bugs/thin-packs-complete-together.md)
 - [Requests were refused while a replica that had trailed a storm caught up](bugs/record-k20-slow-node-trails-landings.md)
 - [Restoring an old snapshot of control deleted repositories](bugs/operator-old-snapshot-destroys.md)
 - [Restrictions that had been put back were lifted again](bugs/late-unblock-and-undelete-apply-again.md)
@@ -822,6 +835,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [The run after a killed one reported a lost file](bugs/operator-keep-deleted-fails-after-kill.md)
 - [The run that asked for a lost manifest deleted the pool that it named](bugs/operator-pool-dropped-with-lost-manifest.md)
 - [The scrub deleted replaced packs that a reader still held](bugs/scrub-sweeps-held-packs.md)
+- [The slowest push at saturation had waited in the load generator](bugs/slowest-push-at-saturation.md)
 - [The status page and `quorate status` said untrue things](bugs/status-wrong-statements.md)
 - [The status page misdated an outage, and lost its last diagnosis](bugs/status-page-misdates-and-misleads.md)
 - [The supplied nginx sent a write to control twice](bugs/nginx-repeats-control-write.md)
@@ -829,6 +843,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [The test of control's full quota failed by chance](bugs/quota-test-races-the-alarm.md)
 - [The test of stalled pushers could take the place that it waited to see taken](bugs/stalled-pushers-test-held-the-last-place.md)
 - [The tests of overload depended on what a pool held](bugs/admission-model-depends-on-pool.md)
+- [The throttle delayed pushes, and took just as many](bugs/hot-throttle-only-delays.md)
 - [The undo of a restore did not bring back a push that raced with it](bugs/operator-undo-position-misses-push.md)
 - [The usual size check timed out on a fast-forward](bugs/public-hook-size-check-times-out.md)
 - [Three sound members of five refused pushes](bugs/three-of-five-refuse.md)
@@ -852,6 +867,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [With any three nodes down, every change of rights failed](bugs/three-nodes-down-fail-changes-of-rights.md)
 - [With control and two of four nodes down, gateways refused everything](bugs/half-the-nodes-confirm-no-rights.md)
 - [With control down, a first restore blocked its repository and then failed](bugs/restore-without-control-blocks.md)
+- [With every queue full, a node could pass the least budget](bugs/node-can-pass-least-budget.md)
 - [With few descriptors, idle connections locked everybody out](bugs/limits-few-descriptors-lock-all-out.md)
 - [With five replicas, a reboot during the refill of two disks stalls it](bugs/two-refills-deadlock.md)
 - [With five replicas, a silent peer's revocation was not waited for](bugs/last12-five-replicas-silent-peer-revoked-token-returns.md)
@@ -901,6 +917,7 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 [experiments/](experiments) has the code of options that were measured.
 
 - [A branch remembers each commit that a landing has consumed](landings-remember-exactly.md)
+- [A busy repository with one replica down](one-replica-down.md)
 - [A carried key counts only if the primary finds its state by id](carried-keys-count-by-id.md)
 - [A change of the map costs its own size](fleet-cost.md)
 - [A checkout costs its change](pool-of-checkouts.md)
@@ -910,10 +927,12 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [A family's packs are checked once](checking-shared-packs.md)
 - [A fleet that is short of processors must not make more work](fleet-start.md)
 - [A follower copies states, and a promotion changes one row](followers.md)
+- [A group keeps its short path while it moves](the-short-path-in-a-move.md)
 - [A landing costs what it changes](landing-index.md)
 - [A large repository is pruned on many cores](pruning-on-many-cores.md)
 - [A leaf's purge searches nothing](fork-purges.md)
 - [A lean path for a small push's objects](lean-objects.md)
+- [A learner that cannot gain](a-learner-that-cannot-gain.md)
 - [A node that returns compares what is recent, and begins slowly](catching-up-gently.md)
 - [A plain push to the monorepo](plain-pushes.md)
 - [A proxy keeps its connections under load](proxy-under-load.md)
@@ -925,6 +944,7 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [A restore is built aside, and takes effect in one entry](replace-entry.md)
 - [A seeded model test of the features together](model-test.md)
 - [A small backup of a large repository, and what an import costs](backups-of-a-monorepo.md)
+- [A step of recovery costs what it changes](cost-follows-the-change.md)
 - [A suspected replica, and a forked one](suspected-replicas.md)
 - [A volume is known by what is in the folder](volumes-by-content.md)
 - [A write applies only to the state that its sender saw](late-writes.md)
@@ -939,11 +959,13 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [An outside check of the speed work](outside-check-of-the-speed-work.md)
 - [Answering 300 racers](rivals.md)
 - [Attributes, names and memory in the contents API](gits-answers.md)
+- [Background work gives way, and a busy node is not slow](background-work.md)
 - [Backups in buckets, shared between forks, and continuous](backups-in-buckets.md)
 - [Backups on Ceph, MinIO and disks that ignore case](stores-and-disks-for-backups.md)
 - [Benchmarks of sharing and overload](benchmarks-of-sharing.md)
 - [Bulk streams](bulk-streams.md)
 - [Carrying messages between processes](transport.md)
+- [Catching up in spans](catching-up-in-spans.md)
 - [Changes of rights](changes-of-rights.md)
 - [Checking the objects of a push](object-checks.md)
 - [Content that stock Git cannot read, or cannot afford](stored-content.md)
@@ -1056,6 +1078,7 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [What an idle fleet costs control](idle-control.md)
 - [What an operator on call is shown](on-call.md)
 - [What each earlier release changed](releases.md)
+- [What fills a node's heap, and what a collection costs](resting-repositories.md)
 - [What gave at fleet size](fleet.md)
 - [What the fixes cost a push](cost-of-the-fixes.md)
 - [What the fixes of level 10 cost](cost-of-level-10.md)
@@ -1064,6 +1087,7 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [What the fixes of level 14 cost](cost-of-level-14.md)
 - [What the fixes of level 9 cost a push](cost-of-level-9.md)
 - [What the store does for a small push, around its check](lean-store.md)
+- [What the work on recovery gained and cost](cost-of-the-work-on-recovery.md)
 - [When a follower's checkpoint counts](follower-epochs.md)
 - [Where a feature keeps its rows, and Git LFS as the first user](tables.md)
 - [Where a push waits, and what limits a saturated node](where-a-push-waits.md)

@@ -218,3 +218,54 @@ These were other hosts, and the calm was 178 where it had been 125, so the ratio
 The question is whether a zone's death, two zone faults 16 s apart, an emptied machine and a drain now stay within their targets at full size, with the busiest repository in the load.
 One machine cannot say: a zone's fault there is a fault of the only processors, and a refill has three nodes' groups where a fleet has a few dozen on each node.
 The fleet has the same shape as the last, so that the figures can be compared. It runs 0.8.0 first and is then upgraded, so that both builds meet the same hosts.
+
+**The answer is no.** Next to no push fails now, but every row misses its target for the p99, and no run shows a gain in it over 0.8.0.
+
+1,080 nodes ran on 72 machines of four processors, with 16 gateways and 14 or 15 generators. The busiest repository's generator had a machine of eight. Each first fault came 35 s or more into the load.
+The later build was `5a647937`. These are single runs. The hosts stole a tenth of the nodes' processors, and over 60% on the worst machines. The network was tunnels in user space. The checker found no broken promise.
+Half of the generators had made their repositories after 114 s, 90% after 162 and the last after 192. The upgrade was a full stop, and the fleet was healthy and finalized within 70 s.
+
+**The limit.** The bare round trip under load was 5.8 ms, so five of them, a synced write and the computing make about 30 ms.
+
+| A zone is killed, starts 20 s later, and another is killed 16 s after that | Calm | Killed, 10 s | It starts, 10 s | The second is killed | It starts |
+|---|---|---|---|---|---|
+| **Whole push,** median and p99 in ms | **44; 258** | **67; 1,442** | **76; 2,279** | **50; 1,242** | **60; 2,492** |
+| Over the limit of 30 | 1.5; 9 | 2.2; 48 | 2.5; 76 | 1.7; 41 | 2.0; 83 |
+| GET in transit | 6.4; 38 | 7.2; 52 | 7.6; 68 | | |
+| Advertisement | 11; 118 | 16; 590 | 18; 863 | | |
+| POST in transit | 6.4; 36 | 7.0; 46 | 7.6; 62 | | |
+| Finding a node silent, electing and resolving: their mean in the slowest 1% | 22 | 104 | 246 | | |
+| Commit | 16; 116 | 27; 762 | 31; 1,356 | | |
+| The longest step of most of the slowest 1% | Advertisement, 51% | Commit, 60% | Commit, 62% | | |
+| p99 without the busiest repository | 203 | 1,456 | 1,777 | 1,280 | 2,063 |
+| Nodes' machines: busy; of which kernel; stolen; waiting for a disk, in % | 39; 24; 14; 2.5 | 30; 19; 12; 1.6 | 59; 33; 12; 2.4 | 31; 19; 8; 1.5 | 59; 33; 10; 2.6 |
+| Failed pushes | 0 | 0 | 0 | 0 | 0 |
+| The same with a cut in place of the first kill | 67; 362 | 81; 1,442 | 71; 755 | 77; 1,242 | 107; 2,672 |
+| Failed pushes | 0 | 0 | 0 | 0 | **1,** told `busy` |
+| 0.8.0, with the kill | 37; 171 | 51; 2,063 | 73; the timeout | 58; 748 | 96; 4,351 |
+
+The row of machines includes those of the dead zone. 0.8.0's first kill and start say little of the product: the host of the busiest repository's generator stole up to two thirds of it, and it dropped 8,493 pushes unsent.
+Twelve pushes that it did send failed. That machine was not used again. Its second kill is the one clean comparison, and there **0.8.0 was the quicker,** with 4.4 times its calm against 4.8.
+
+| p99, ms | Calm: its repositories; the others | During the fault | 0.8.0, during the fault |
+|---|---|---|---|
+| A machine restarts empty, 30 s | 175; 220 | 523; 416 | 794; 299 |
+| A machine that holds the busiest repository is drained, 64 s | 274; 199 | 1,924; 255 | |
+| The same without that repository. 0.8.0's machine did not hold it | 188; 199 | 341; 255 | 238; 299 |
+
+No push failed in these, and 0.8.0's run has no usable calm, as the same generator collapsed. The emptied machine was 85% busy for about 30 s in both builds.
+The drain had moved 658 of 683 groups after 65 s, and 0.8.0's had moved 550 of 681 after 70.
+
+### Why the last were last, and what stands in the way
+
+- **With a zone down, the p99 is that of the slowest machines.** Every push then needs both survivors, and each of the 48 machines is on the way of 4% of the pushes. So one bad machine sets the p99.
+  One machine was twice as busy as most for the same share of pushes, in both builds. Its repositories had a median of 650 ms and a p99 of 3,165 while a zone was down. Another lost 63% of its processors to its host, and its repositories had 412 and 2,542.
+  Leaving out the eight worst machines' repositories still gave 763 and 492 in the two runs, and 260 for 0.8.0. So slow machines explain half of the tail, and **the rest is not explained.** It may hide a cost of this work that the hosts' noise keeps us from seeing.
+- **Failover is a twentieth of the slowest pushes' wait** after a kill. They wait for commits and advertisements, as long as the zone is away.
+- **A zone's start doubles the machines' work** for several seconds, as 360 processes start, connect and catch up on machines that 15 share. This work changed none of that.
+- **The busiest repository's replicas use half a processor each, and a third of that can be maintenance.** In the two profiles that we read, writing the reachability index took 20 and 27%.
+  A node here has no way to take a processor from its 14 neighbours, so that repository stalls for a second or two when its machine has other work, as in the drain.
+- Nodes still called each other slow 90 to 190 times a second.
+
+The next measurement should choose its machines by their speed under load, and alternate the builds on them. Only then can it tell a gain of less than a factor of two.
+The faults that this work removed need a node with little to spare, which these machines had not: they were 40% busy. [One machine](cost-of-the-work-on-recovery.md) shows them.

@@ -1,0 +1,25 @@
+# What the work on recovery gained and cost
+
+The question is whether the changes to refills, catching up, background work and the heap cost anything where the targets were already met.
+Each change's own gain is with its design: [the short path in a move](the-short-path-in-a-move.md), [cost follows the change](cost-follows-the-change.md), [catching up in spans](catching-up-in-spans.md),
+[background work](background-work.md) and [resting repositories](resting-repositories.md). [The fleet's run](where-the-time-goes.md#after-the-work-on-recovery) is apart.
+
+## The rows that must stay met
+
+0.8.0 and `949cc85a` ran alternately on a machine of 32 processors that did nothing else, with the later build's `scripts/targets`. Each load lasted 5 to 16 s. No push failed.
+
+| Row | 0.8.0 | After |
+|---|---|---|
+| `saturated` with no reads, pushes a second | 10,589; 13,486; 12,667 | 12,558; 12,329; 12,830 |
+| Its slowest push, ms | 540; 525; 1,062 | 665; 604; 428 |
+| `latency` at 2,000 a second, p99 in ms | 13.3; 14.0; 13.4 | 11.8; 11.7; 11.8 |
+| Its slowest push, ms | 39; 48; 45 | **57; 113; 98** |
+| `kill` at 1,000 a second, times calm | 1.36; 1.40; 1.22 | 1.76; 1.53; 1.45 |
+| `silent` | 1.82; 1.02; 1.55 | 1.42; 1.63; 1.89 |
+| `stall` | 0.94; 0.95; 0.95 | 1.00; 0.96; 0.80 |
+| `slow` | 1.15; 1.46; 1.03 | 1.35; 1.27; 1.10 |
+
+Capacity is level, and the calm p99 is a tenth lower. The slowest push at 2,000 a second was worse in every pair, [as it was in two of three before this work](cost-of-level-14.md). We do not know why.
+The faults stay within twice calm. `kill` has a higher ratio in every pair, though its p99 is level, at 13.7 to 13.8 ms against 11.6 to 15.3.
+
+Not timed: saturation with reads, the faults at 1,500 a second, CI, aged repositories, the monorepo, a return, a rolling upgrade and a large push.
