@@ -30,11 +30,6 @@ func (c Class) String() string {
 	return [classes]string{"staging", "request", "repair", "cleaning", "maintenance"}[c]
 }
 
-// floor returns how many of so many cores the class may use under any load.
-func (c Class) floor(cores float64) float64 {
-	return [classes]float64{max(1, cores/8), max(1, cores/8), max(1, cores/8), max(0.25, cores/32), max(0.25, cores/32)}[c]
-}
-
 // Spec describes a job.
 type Spec struct {
 	Class Class
@@ -61,7 +56,6 @@ const (
 
 // class is the jobs of one Class. The scheduler's lock guards it.
 type class struct {
-	floor       float64
 	memoryBytes int64
 	metrics     classMetrics
 
@@ -80,8 +74,7 @@ type class struct {
 }
 
 func newClass(kind Class, o Options) class {
-	floor := kind.floor(float64(o.Cores))
-	return class{floor: floor, cores: floor, memoryBytes: o.MemoryBytes, metrics: metricsOf(kind)}
+	return class{cores: kind.floor(float64(o.Cores), float64(o.Cores)), memoryBytes: o.MemoryBytes, metrics: metricsOf(kind)}
 }
 
 func (c *class) add(j *job) {
@@ -143,7 +136,7 @@ func (c *class) charge(elapsed time.Duration) {
 // plan runs the first jobs in the fair order that fit in so many cores, and pauses the rest. It returns the cores that it expects in use.
 // If the class is held, it runs only those that others wait for.
 func (c *class) plan(now time.Time, cores float64, held bool) (busy float64) {
-	c.cores = max(cores, c.floor)
+	c.cores = cores
 	slices.SortFunc(c.jobs, func(a, b *job) int {
 		return cmp.Or(a.path.compare(&b.path), a.arrived.Compare(b.arrived))
 	})

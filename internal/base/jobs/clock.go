@@ -12,6 +12,9 @@ type clock int32
 
 const scheduledTime, perThread = 2, 4
 
+// ownClock is that of this process.
+const ownClock clock = unix.CLOCK_PROCESS_CPUTIME_ID
+
 // threadClock returns the clock of the calling thread, which any thread of this process may read.
 func threadClock() clock { return clock(^unix.Gettid()<<3 | perThread | scheduledTime) }
 

@@ -162,7 +162,7 @@ func (j *job) watch(pid int, c clock) (ended func(total time.Duration)) {
 		}
 		j.scheduler.mu.Lock()
 		defer j.scheduler.mu.Unlock()
-		j.unpaid += w.advance(total)
+		j.advance(w, total)
 		j.workers = slices.DeleteFunc(j.workers, func(other *worker) bool { return other == w })
 	}
 }
@@ -217,19 +217,22 @@ func (j *job) resume(now time.Time) {
 }
 
 func (j *job) takeUsed() time.Duration {
-	used := j.unpaid
 	for _, w := range j.workers {
-		used += w.advance(w.clock.read())
+		j.advance(w, w.clock.read())
 	}
+	used := j.unpaid
 	j.unpaid = 0
 	return used
 }
 
-// advance returns how much of the worker's total time is new.
-func (w *worker) advance(total time.Duration) time.Duration {
+// advance adds what is new of a worker's total time to the unpaid.
+func (j *job) advance(w *worker, total time.Duration) {
 	added := max(total-w.read, 0)
 	w.read += added
-	return added
+	j.unpaid += added
+	if w.pid != 0 {
+		j.scheduler.got.children += added
+	}
 }
 
 func (w *worker) signal(signal syscall.Signal) {

@@ -77,6 +77,26 @@ func TestJobsUseWhatPushesLeaveAndNeverLessThanTheFloors(t *testing.T) {
 	require.InDeltaSlice(t, []float64{1, 2, 4}, m.run(10*time.Second, true, 0, all...), 0.05)
 }
 
+func TestUpkeepLeavesPushesMostOfWhatAStarvedProcessGets(t *testing.T) {
+	m := newModel(Options{Cores: 1})
+	upkeep := []*job{m.job(Spec{Class: Cleaning}, 1), m.job(Spec{Class: Maintenance}, 1)}
+	var own time.Duration
+	// getting has pushes wait while the process and its children get so many cores, and returns what upkeep then uses of them.
+	getting := func(process, children float64) []float64 {
+		for range 10 * time.Second / tick {
+			m.run(tick, true, time.Second)
+			own += time.Duration(process * float64(tick))
+			upkeep[0].advance(&worker{pid: 1}, time.Duration(children*float64(tick)))
+			m.got.note(m.now, own)
+		}
+		return m.run(time.Minute, true, time.Second, upkeep...)
+	}
+	require.InDeltaSlice(t, []float64{0.25, 0.25}, getting(4, 0), 0.005)
+	require.InDeltaSlice(t, []float64{1.0 / 16, 1.0 / 16}, getting(0.5, 0), 0.005)
+	require.InDeltaSlice(t, []float64{1.0 / 16, 1.0 / 16}, getting(0.25, 0.25), 0.005, "Git's time counts too")
+	require.InDeltaSlice(t, []float64{1.0 / 32, 1.0 / 32}, getting(0, 0), 0.005, "every job ends")
+}
+
 func TestBurstsOfRequestsKeepToFewCoresAndASteadyLoadGetsAll(t *testing.T) {
 	m := newModel(Options{Cores: 10, MemoryBytes: 1 << 40})
 	burst := func(lasts time.Duration, pushes bool) (cores float64) {

@@ -6,6 +6,7 @@
 //
 //	scheduler.go  how many cores all jobs may use
 //	class.go      which jobs of a class run
+//	floor.go      how much each class gets under any load
 //	catchup.go    when upkeep waits for a replica that is catching up
 //	account.go    the fair order of tenants, repositories, subjects and kinds of work
 //	job.go        what a job's own code calls
@@ -73,6 +74,7 @@ type Scheduler struct {
 	ticking                     bool
 	tickedAt, pushedAt, askedAt time.Time
 	catchUp                     catchUp
+	got                         usage
 }
 
 // New returns a scheduler.
@@ -86,7 +88,7 @@ func New(o Options) *Scheduler {
 	if o.Delay == nil {
 		o.Delay = loop.Delay
 	}
-	s := &Scheduler{options: o, window: float64(o.Cores)}
+	s := &Scheduler{options: o, window: float64(o.Cores), got: usage{cores: float64(o.Cores)}}
 	for kind := range classes {
 		s.classes[kind] = newClass(kind, o)
 	}
@@ -184,6 +186,7 @@ func (s *Scheduler) tickWhileNeeded() {
 		s.mu.Lock()
 		s.adjust(now, delay)
 		s.charge(now)
+		s.got.note(now, ownClock.read())
 		s.ticking = s.plan(now) > 0 || now.Sub(s.askedAt) < remembered
 		needed = s.ticking
 		s.mu.Unlock()
@@ -226,6 +229,7 @@ func (s *Scheduler) plan(now time.Time) (jobs int) {
 		if Class(i) == Request {
 			cores = min(left, s.window)
 		}
+		cores = max(cores, Class(i).floor(float64(s.options.Cores), s.got.cores))
 		left -= s.classes[i].plan(now, cores, Class(i) >= Cleaning && s.catchUp.holds(now))
 		jobs += len(s.classes[i].jobs)
 	}
