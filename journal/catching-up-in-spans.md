@@ -102,6 +102,6 @@ small ones, and 0.13 for uneven sizes, where inflating alone is 0.06. These are 
 - Keep a span's trees in one buffer of its own, and cache only the last versions. That should spare most of the lookups and copies.
 - Unpack on several cores. A span has one, however large the node.
 - Fetch staged packs ahead. Each one ends a span, and is copied and checked by itself.
-- Make the floors a share of the time that the process gets. Once the replica is current, the upkeep that waited may take all
-  of its half core. After the second fault the median wait stayed at 0.2 to 1.4 s until the load ended. No profile was taken of that phase.
 - Write a span's objects straight into a pack of Git's. Only that would lower the settled figure, which is folds, completions and merges.
+
+The upkeep that follows now [keeps to a share of what the process gets](background-floors.md).

@@ -1,8 +1,8 @@
-# A busy repository's replica caught up so slowly that a second fault failed pushes
+# A busy repository's replica catches up so slowly that a second fault can fail pushes
 
-State: fixed.
+State: open.
 
-The script passes, but with no time to spare. See "What remains".
+It is much smaller, but the script still fails in some runs. See "What remains".
 
 An outside tester found it, with `hot-second-fault-fails-pushes.sh`.
 
@@ -23,7 +23,11 @@ reference or a missing object.
 **What remains.** The replica is current after 10 to 17 s, where it took 29 to 31 s, and the target is 8 s. So the second
 fault still finds it behind, and pushes wait for seconds. With the final code the scenario failed no push in three runs of
 three on a busy machine. On another, whose host took a tenth of the processors, it failed none in one run and 2,995 in the other.
+Three later runs failed 1,202, 1,084 and none. Only the speed of spans can cure that, as no upkeep runs while the replica is behind.
+Once it is current, [upkeep now leaves it three quarters of its time](../background-floors.md), and pushes no longer go on waiting for a second.
 
 **Test.** `TestScenariosOfSpans` and `TestMaintenanceGivesWayToAReplicaThatReplaysPushes` (`internal/tools/sim`),
 `TestASpanStoresWhatItsPushesStoreOneByOne` (`internal/store`), and `TestUpkeepWaitsForAReplicaThatCatchesUpButNotForEver`
 (`internal/base/jobs`). `BenchmarkCatchUp` (`test`) measures the cost.
+`TestASecondFaultStopsNoPushWhileAReplicaCatchesUp` (`internal/tools/sim`) is expected to fail. It makes the catching up slow, and shows that a push then outwaits its client.
+It does not measure the real speed.

@@ -19,7 +19,8 @@ it was behind on every 50 ms. [That work now follows what has changed](../cost-f
 **Likely cause.** It has not been proved. The copies take the two cores from half busy to over four fifths, and each node
 has one thread, so a push waits for the kernel at every step. The pace cannot fall below 25 batches a second for each
 core that a node sees, and all three see both. That is 1,200 repositories a second, and about 700 would end in time.
-A lower floor was not tried, as it also governs the repairs after a zone's return.
+But a later run copied about 2,300 a second, so the floor is not all: the pace also rises while pushes wait.
+[Slower paces were tried](../background-floors.md), on a machine that was too busy to show a gain.
 
 **Tests.** These count work, and fail without their fixes: `TestTheWorkOfARefillsStepDoesNotGrowWithTheGroups` and
 `TestAReviewAfterARestartLooksAtNoGroupForWhichNothingHasHappened` (`internal/consensus/recovery`),

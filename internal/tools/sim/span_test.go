@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
+	"quorate/internal/tools/knownissue"
 )
 
 func TestScenariosOfSpans(t *testing.T) {
@@ -183,4 +185,29 @@ func TestMaintenanceGivesWayToAReplicaThatReplaysPushes(t *testing.T) {
 	s.requireCaughtUp(s.c)
 	require.Zero(t, s.counts["snapshots"])
 	require.Positive(t, s.counts["writes far behind"])
+}
+
+// A replica votes only once it has taken every push that it missed. Here that takes it longer than a client waits.
+func TestASecondFaultStopsNoPushWhileAReplicaCatchesUp(t *testing.T) {
+	const clientWaits = 10 * time.Second
+	s := newScene(t)
+	tip := s.pushInARow(s.leaveCBehind(), 60)
+	s.wait(time.Second)
+	s.checksHoldBytes, s.runsTake = 16<<20, time.Second // Each missed push is a span, and takes a second.
+	s.startWithControl(s.c)
+	s.withControl(10 * time.Second)
+	require.Less(t, s.copyOn(s.c).position(), s.r.head().Position)
+	s.b.process.kill()
+	answer := s.pushX(s.g1, tip)
+	s.withControl(clientWaits)
+	var broken error
+	if answer.Outcome.GetVerdict() != pb.Verdict_ACCEPTED {
+		broken = fmt.Errorf("with two replicas up, a push still waits after %v", clientWaits)
+	}
+
+	s.checksHoldBytes, s.runsTake = 0, 0
+	s.withControl(clientWaits)
+	s.requireCaughtUp(s.c)
+	s.accepted(answer)
+	knownissue.Expect(t, "hot-second-fault-fails-pushes", "still waits", broken)
 }
