@@ -17,6 +17,7 @@ import (
 	"golang.org/x/crypto/ssh"
 
 	"quorate/internal/api/types"
+	"quorate/internal/tools/knownissue"
 	"quorate/test/faults/trial"
 	"quorate/test/harness"
 )
@@ -253,4 +254,19 @@ func TestAPurgeKeepsOutWhatWasErased(t *testing.T) {
 	c.Quorate("repo", "erase", "app", work.ID("main:password").String(), "--yes")
 	c.Quorate("repo", "create", "app")
 	require.ErrorContains(t, push("app"), "was erased from this repository")
+}
+
+func TestTheNextTenantOfANameMayPushWhatTheLastOneErased(t *testing.T) {
+	c := trial.New(t)
+	c.Quorate("tenant", "set", "acme/", "--max-repos=4")
+	work := c.NewRepo("acme/app")
+	work.Commit("licence", "LICENSE", "a text that many projects have")
+	c.Quorate("repo", "purge", "acme/app", "--yes")
+	c.Quorate("repo", "erase", "acme/app", work.ID("main:LICENSE").String(), "--yes")
+	c.Quorate("tenant", "remove", "acme/")
+
+	c.Quorate("tenant", "set", "acme/", "--max-repos=4")
+	c.Quorate("repo", "create", "acme/app")
+	_, err := work.Try(nil, "push", c.Remote(0, "acme/app"), "main")
+	knownissue.Expect(t, "erased-ids-bind-the-next-owner", "was erased from this repository", err)
 }
