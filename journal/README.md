@@ -8,6 +8,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 
 ### Open
 
+- [A busy repository's replica catches up so slowly that a second fault can fail pushes](bugs/hot-second-fault-fails-pushes.md)
 - [A cached clone that is damaged is served again and again](bugs/disks-damaged-cached-clone-is-served.md)
 - [A folder's log names a commit that only respelled an old mode](bugs/clients-respelled-mode-counts-as-change.md)
 - [A fork keeps a prune from freeing a full node](bugs/disks-fork-stops-prune-on-full-node.md)
@@ -91,7 +92,6 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A backup without lent.json deleted a purged fork's base](bugs/operator-paused-run-loses-fork.md)
 - [A batch offered a file that the store had lost](bugs/clients-lfs-batch-vouches-for-lost-file.md)
 - [A bundle whose chains of deltas pass `max_delta_depth` cannot be restored](bugs/restore-over-max-delta-depth.md)
-- [A busy repository's replica caught up so slowly that a second fault failed pushes](bugs/hot-second-fault-fails-pushes.md)
 - [A clone in progress kept a secret through an erase](bugs/secret-outlives-erase.md)
 - [A clone of over 650,000 objects could not be made without Git](bugs/large-clone-needs-git.md)
 - [A clone over SSH got its whole pack and then failed](bugs/ssh-clone-fails-after-its-pack.md)
@@ -960,6 +960,7 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [Answering 300 racers](rivals.md)
 - [Attributes, names and memory in the contents API](gits-answers.md)
 - [Background work gives way, and a busy node is not slow](background-work.md)
+- [Background work on a node that gets less than its cores](background-floors.md)
 - [Backups in buckets, shared between forks, and continuous](backups-in-buckets.md)
 - [Backups on Ceph, MinIO and disks that ignore case](stores-and-disks-for-backups.md)
 - [Benchmarks of sharing and overload](benchmarks-of-sharing.md)

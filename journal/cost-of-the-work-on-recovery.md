@@ -2,7 +2,7 @@
 
 The question is whether the changes to refills, catching up, background work and the heap cost anything where the targets were already met.
 Each change's own gain is with its design: [the short path in a move](the-short-path-in-a-move.md), [cost follows the change](cost-follows-the-change.md), [catching up in spans](catching-up-in-spans.md),
-[background work](background-work.md) and [resting repositories](resting-repositories.md). [The fleet's run](where-the-time-goes.md#after-the-work-on-recovery) is apart.
+[background work](background-work.md), [its floors](background-floors.md) and [resting repositories](resting-repositories.md). [The fleet's run](where-the-time-goes.md#after-the-work-on-recovery) is apart.
 
 ## The rows that must stay met
 
