@@ -23,3 +23,20 @@ Capacity is level, and the calm p99 is a tenth lower. The slowest push at 2,000 
 The faults stay within twice calm. `kill` has a higher ratio in every pair, though its p99 is level, at 13.7 to 13.8 ms against 11.6 to 15.3.
 
 Not timed: saturation with reads, the faults at 1,500 a second, CI, aged repositories, the monorepo, a return, a rolling upgrade and a large push.
+
+## The testers' scripts
+
+0.8.0 and `6fa9a452` ran alternately on such a machine, with the six scripts side by side on processors of their own. That build lacks [the change to upkeep's floors](background-floors.md).
+
+| Script | 0.8.0 | After |
+|---|---|---|
+| `hot-second-fault-fails-pushes`: failed pushes | 23,672; 25,628; 25,472 | 0; 0; 0 |
+| `hot-drain-never-ends` | Not ended when the runs were stopped, after 112 s | Ended within 30, 82 and 30 s |
+| `zone-empty-restart`: p99 in ms, where about 100 passes | Stopped before its report; 539; 493 | 113; 315; 106. All three fail |
+| `zone-return-storm` | Passed three times | Passed three times |
+| `zone-cut-from-peers` | Passed twice, and failed once by 7 ms | Passed twice. In the other run pushes failed before the fault |
+| `zone-lossy-machine` | Never calm before the fault | Not calm twice. **The third run failed,** with a p99 of 412 ms against 142 |
+| In that script, how many of the lossy machine's eight nodes the gateway found slow | 8; 7; 7 | **1; 2; 1** |
+
+The last two rows may show a cost of [leaving a busy process's own delay out of a round trip](bugs/busy-node-is-marked-slow.md). The script's gateway shares one processor with control and the generator, and that is too little on these machines.
+On another machine, where no run was calm either, the gateway found 6 and 7 nodes slow with that rule, 8, 8 and 5 without it, and 8 in 0.8.0. So the cause is not proved, and no run with a sound gateway has compared the two.
