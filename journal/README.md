@@ -519,6 +519,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A transfer took a tenant past its bytes](bugs/known-transfer-passes-tenants-bytes.md)
 - [A trim that a snapshot overtook made a short history pass for whole](bugs/overtaken-trim-forgets-short-history.md)
 - [A valid request with from was refused beside a prune](bugs/forge-from-beside-prune.md)
+- [A waiver was dated ahead, so pushes that had merely lost were kept aside](bugs/waiver-is-dated-ahead.md)
 - [A webhook declined a push's copy, and then agreed to the first send](bugs/webhook-declines-copy.md)
 - [A webhook was told of a lost repository under its stored name](bugs/regions-lost-fork-named-by-stored-name.md)
 - [A webhook's large backlog called off every planned switch](bugs/switch3-webhook-that-is-off-stops-every-switch.md)

@@ -17,6 +17,8 @@ import (
 type waivers struct {
 	mu     sync.Mutex
 	lastMs int64
+	// madeAt is when this process last made one.
+	madeAt time.Time
 	// inViewMs is the last word in view. Each push asks for it, and a view may have a thousand nodes.
 	view     *clustermap.View
 	inViewMs int64
@@ -29,14 +31,24 @@ func (w *waivers) raise(heardMs int64) int64 {
 	return w.lastMs
 }
 
+// add dates a waiver after the last word, so that a holder tells it for new whatever the clocks say.
+// Those of one millisecond share a date, as a node waives once for each group. Thousands of them would otherwise
+// date the last seconds ahead, and every push that lost meanwhile would be kept aside as one from before the waiver.
+func (w *waivers) add(now time.Time, lastWordMs int64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if now.Sub(w.madeAt) >= time.Millisecond {
+		w.madeAt, w.lastMs = now, max(now.UnixMilli(), lastWordMs+1, w.lastMs)
+	}
+}
+
 func (c *cluster) Waived(heardMs int64) int64 {
 	own := c.control.View().Node(c.cfg.Name)
 	return c.waivers.raise(max(heardMs, own.GetTrustedMs(), own.GetWaivedMs()))
 }
 
-// Waive dates the waiver after every earlier word, so that a holder tells it for new whatever the clocks say.
 func (c *cluster) Waive() {
-	c.Waived(max(time.Now().UnixMilli(), c.lastWordMs()+1))
+	c.waivers.add(time.Now(), c.lastWordMs())
 	wake.Signal(c.waived)
 }
 
