@@ -22,6 +22,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [An overload can refuse the wrong requests](bugs/floods-refuse-quiet-requests.md)
 - [Clients of a closed group are told to try again later](bugs/closed-group-says-try-again.md)
 - [Clones and large pushes fail after a firewall has forgotten a gateway's connections](bugs/core-forgotten-connections-stop-clones.md)
+- [In three simulated runs of two million, a landing or a refill stalls](bugs/three-runs-of-two-million-stall.md)
 - [Missed tags take the room that a prune needs](bugs/disks-missed-tags-take-room-of-prune.md)
 - [One old fork makes the other forks of a purged parent each keep a copy](bugs/record-old-fork-multiplies-purged-parent.md)
 - [Positions fall if a clock is behind a restore that nothing remembers](bugs/wrong-clock-lets-positions-fall.md)

@@ -40,3 +40,19 @@ Not timed: saturation with reads, the faults at 1,500 a second, CI, aged reposit
 
 The last two rows may show a cost of [leaving a busy process's own delay out of a round trip](bugs/busy-node-is-marked-slow.md). The script's gateway shares one processor with control and the generator, and that is too little on these machines.
 On another machine, where no run was calm either, the gateway found 6 and 7 nodes slow with that rule, 8, 8 and 5 without it, and 8 in 0.8.0. So the cause is not proved, and no run with a sound gateway has compared the two.
+
+A second set compared 0.8.0 with `0b051b8d`, which has every change.
+
+| Script | 0.8.0 | After |
+|---|---|---|
+| `refill-refuses-what-two-nodes-serve`: failed pushes | Two nodes could not serve the load; 1,238; 4,598 | 0; 0; 0 |
+| Groups unfinished after 36 s | 16,212; 13,472; 15,571 | 0; 0; 0 |
+| The refill's p99, over that with the node down | The timeout | 274 over 196; 318 over 117; 388 over 78 |
+| `refill-compaction-silences-node`: failed pushes | 5,925; 3,079; 3,746 | 0; 0; 0 |
+| `hot-second-fault-fails-pushes`: failed pushes | 25,820; 25,623; 25,319 | 0; 0; 0 |
+| `hot-throttle-only-delays` | Failed three times | Passed three times |
+| `zone-lossy-machine` with half of its nodes | Failed twice, and was not calm once | Never calm |
+| Its median before the fault, ms | 8; 7; 5 | **396; 369; 771** |
+| How many of the four lossy nodes the gateway found slow | 4; 4; 4 | 4; 1; 4 |
+
+That script's first seconds of load were slower in every pair. We have not looked into why.
